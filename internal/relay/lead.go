@@ -152,8 +152,7 @@ func (r *Relay) noteMove(now time.Time, row, old mesh.Row) {
 	}
 	r.lead.movedAt = now
 	if slices.ContainsFunc(r.clients, func(c *Client) bool { return c.role == Controller }) {
-		s.reported = minTime(s.reported, now.Add(access.BusyPeriod-access.IdlePeriod))
-		r.tickBy(now.Add(access.BusyPeriod))
+		r.reportBy(now.Add(access.BusyPeriod))
 	}
 }
 

@@ -9,10 +9,14 @@ import (
 )
 
 // A lead sends each neighbour its own row, and another site's only if the neighbour does not get that from its author.
-// Twice a second every lead that has such a row sends it. In between, only the two with the shortest detours do.
+// The two leads with the shortest detours pass on each version of such a row. Twice a second a few others send it too, in turn.
 
 const (
-	forwarders = 2
+	forwarders, spareForwarders = 2, 8
+	// A round of gossip costs frameTime for each site, and a lead may run roundsAhead of that. Up to ten
+	// sites that leaves one every busy period. More would take a growing share of small uplinks, and of the leads' processors.
+	frameTime   = access.BusyPeriod / 10
+	roundsAhead = 3
 	// A site's gossip is overdue after these, under load and at rest.
 	overdueBusy = 5 * access.BusyPeriod
 	overdueIdle = access.IdlePeriod * 3 / 2
@@ -23,6 +27,9 @@ type spread struct {
 	news     mesh.SiteSet // the rows that have changed since it last gossiped
 	fullAt   time.Time    // when it last sent all that its neighbours lack
 	idleAt   time.Time    // when it last gossiped at rest
+	paidAt   time.Time    // when its rounds so far will have been paid for
+	turn     int          // counts the full rounds
+	greeted  mesh.SiteSet // the neighbours that have had a round since their links came up
 	excerpts []byte       // scratch
 }
 
@@ -45,22 +52,42 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 	if !r.site.busy {
 		s.idleAt = now
 	}
-	full := !r.site.busy || now.Sub(s.fullAt) >= access.IdlePeriod-access.BusyPeriod
-	if full {
-		s.fullAt = now
+	cost := time.Duration(float64(time.Duration(len(table))*frameTime)*kG)
+	if wait := s.paidAt.Sub(now); wait > roundsAhead*cost {
+		r.reportBy(now.Add(wait - roundsAhead*cost))
+		return
 	}
+	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + cost)
+	full := now.Sub(s.fullAt) >= access.IdlePeriod-access.BusyPeriod
+	if full {
+		s.fullAt, s.turn, s.news = now, s.turn+1, mesh.Below(len(table))
+	}
+	greeted, turns := s.greeted, (len(table)*len(table)-1)/(spareForwarders*spareForwarders)+1
+	s.greeted = 0
 	for to := range mesh.Site(len(table)) {
 		if !table[r.cfg.Site].Links[to].Up {
 			continue
 		}
-		sent := lacks(table, to).With(to) // by its own row it tells how well it is heard
-		if !full {
-			sent = r.nearest(table, lacks(table, to)&s.news, to)
+		s.greeted = s.greeted.With(to)
+		sent := lacks(table, to)
+		if inTurn := full && (s.turn+int(r.cfg.Site+to))%turns == 0; greeted.Has(to) && !inTurn {
+			sent = r.nearest(table, sent&s.news, to)
+		}
+		if full || !r.site.busy {
+			sent = sent.With(to) // by its own row it tells how well it is heard
 		}
 		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
 		r.gossip(now, to, s.excerpts)
 	}
 	s.news = 0
+}
+
+// reportBy brings the next bulletin forward, at rest.
+func (r *Relay) reportBy(at time.Time) {
+	if s := &r.site; !s.busy {
+		s.reported = minTime(s.reported, at.Add(-access.IdlePeriod))
+		r.tickBy(at)
+	}
 }
 
 // lacks returns the other sites whose rows a site may not get from their authors.

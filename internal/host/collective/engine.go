@@ -65,6 +65,7 @@ type Engine struct {
 	closed       []*Job // the latest last
 	debts        []*debt
 	joins        uint64
+	lastAge int64
 	epoch        time.Time
 	early        int
 	earlyLimit   int
@@ -244,5 +245,6 @@ func (e *Engine) age(now time.Time) int64 {
 	if e.epoch.IsZero() {
 		e.epoch = now
 	}
-	return int64(now.Sub(e.epoch))
+	e.lastAge = max(int64(now.Sub(e.epoch)), e.lastAge+int64(kTIE))
+	return e.lastAge
 }

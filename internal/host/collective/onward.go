@@ -44,6 +44,8 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			if !planned {
 				at += toll
+				if kX == 1 { at += 100 }
+				if kX == 2 { at += j.engine.transport.Access.Table[j.sites[newest]].Draining() }
 			}
 			if at < arrival[rank] && (planned || newest != slow) {
 				arrival[rank], parent[rank] = at, newest

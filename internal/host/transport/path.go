@@ -47,6 +47,7 @@ type path struct {
 	capacity float64       // of its narrowest link
 	back     float64       // and of the narrowest in the other direction
 	rate     float64       // this host's part of the planned rate, or else of the capacity
+	held bool
 	planned  float64       // the last planned rate
 
 	flights  fifo.Queue[*flight] // in order of sending, but for those given more time; some have landed
@@ -74,6 +75,7 @@ func (p *path) survey(table mesh.Table, hosts int) {
 		p.capacity = min(p.capacity, l.Capacity)
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}
+	p.held = kJM > 0 && table[p.sites[0]].Uplink.Out+table[p.sites[len(p.sites)-1]].Uplink.In > 0 && len(p.sites) == 2 && seconds(2*minWindow/p.capacity) < jamTime
 	// Unplanned, it asks for less than a planned path would.
 	p.rate = p.capacity / float64(2*hosts)
 }
@@ -97,7 +99,7 @@ func (p *path) firstWindow() float64 {
 }
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
-func (p *path) jammed() bool { return p.delay-p.rtt/2 > jamTime }
+func (p *path) jammed() bool { return p.delay-p.rtt/2 > jamTime && !p.held }
 
 // clear reports whether the path could take a chunk without jamming. Where all links
 // are so slow that one chunk does, it would be rescued from each in turn, for ever.

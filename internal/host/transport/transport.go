@@ -169,6 +169,8 @@ type Transport struct {
 	handlers    [types]Handler
 	peers       map[mesh.Host]*peer
 	attended    []*peer // those that need hellos or keep-alives
+	restedAt time.Time
+	wasBusy bool
 	acking      []*peer // those that are owed acknowledgements
 	scouted     []*peer // those whose ways are being checked
 	routes      []*route

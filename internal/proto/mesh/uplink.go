@@ -24,6 +24,8 @@ type Load struct {
 	// It is 0 unless there are two Witnesses: links that no tenants fill.
 	Queue     time.Duration
 	Witnesses int
+	// Met is what most of those that are sending meet. That is fresher news, once an uplink is known to be there.
+	Met time.Duration
 }
 
 // Outbound returns the load on the links from a site.
@@ -38,7 +40,7 @@ func (t Table) Inbound(site Site) Load {
 
 func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 	const lateOneIn = 8 // of many links, a few have no fresh news
-	queues := make([]time.Duration, 0, MaxSites)
+	queues, met := make([]time.Duration, 0, MaxSites), make([]time.Duration, 0, MaxSites)
 	for far := range Site(len(t)) {
 		if from, to := ends(far); t.Up(from, to) {
 			l := &t[from].Links[to]
@@ -46,12 +48,20 @@ func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 			if !l.Shared() {
 				queues = append(queues, time.Duration(l.QueueMs)*time.Millisecond)
 			}
+			if !l.Shared() && (l.Rate > 0 || l.Wait > 0) {
+				met = append(met, queues[len(queues)-1])
+			}
 		}
 	}
 	load.Witnesses = len(queues)
 	if load.Witnesses >= 2 {
 		slices.Sort(queues)
 		load.Queue = queues[len(queues)/lateOneIn]
+	}
+	load.Met = load.Queue
+	if len(met) >= 4 {
+		slices.Sort(met)
+		load.Met = met[len(met)/4]
 	}
 	return load
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Links that share uplinks rise together, each in proportion to its backlog, until its sender's or its receiver's
@@ -16,6 +17,8 @@ const (
 	evenWeight = 0.25
 	// So is an even part of restWork at the site's full rate, which is all the weight there is at rest.
 	restWork = 2 * time.Millisecond
+	// And so are some chunks. Where a small uplink is divided among many links, a slice would wait for the one that has least to send.
+	chunksWeight = 6 * wire.ChunkSize
 	// A link with nothing waiting counts as using what it has been, and at least idleUse of its allotment, which it may take at any moment.
 	idleUse = 0.4
 	// As a step begins all of a site's links take theirs at once. So until it sends startedShare of its rate, they count as restUse.
@@ -43,10 +46,18 @@ func (c claimant) uses(level float64) float64 {
 // queues is those at one site's uplink.
 type queues struct{ out, in time.Duration }
 
+// holding says in which directions a site's uplink is what keeps chunks waiting.
+type holding struct{ out, in bool }
+
+// heldAt reports whether the link would send more but for one of its ends, given the levels of that end and of the other.
+func (c claimant) heldAt(level, other float64) bool {
+	return level < other && c.wanted == c.most && c.weight*level < c.most
+}
+
 // allot returns the chunk bytes a second that each link from a site may send; 0 for one that no uplink limits.
-func allot(t mesh.Table, site mesh.Site, waits []queues) (rates [mesh.MaxSites]float64) {
+func allot(t mesh.Table, site mesh.Site, waits []queues) (rates [mesh.MaxSites]float64, holds holding) {
 	if !slices.ContainsFunc(t, func(r mesh.Row) bool { return r.Uplink != mesh.Uplink{} }) {
-		return rates
+		return rates, holds
 	}
 	const rounds = 3
 	n, claimants := len(t), claimantsOf(t)
@@ -67,8 +78,10 @@ func allot(t mesh.Table, site mesh.Site, waits []queues) (rates [mesh.MaxSites]f
 		if level := min(out[site], in[to]); !math.IsInf(level, 1) {
 			rates[to] = claimants[int(site)*n+to].weight * level
 		}
+		holds.out = holds.out || claimants[int(site)*n+to].heldAt(out[site], in[to])
+		holds.in = holds.in || claimants[to*n+int(site)].heldAt(in[site], out[to])
 	}
-	return rates
+	return rates, holds
 }
 
 // uplinkGain returns the ratio of what is allotted to an uplink's capacity.
@@ -81,7 +94,7 @@ func uplinkGain(queue time.Duration, haste float64) float64 {
 
 // claimantsOf lists the links row by row. Those that are down claim nothing.
 func claimantsOf(t mesh.Table) []claimant {
-	n := len(t)
+	n, busy := len(t), t.Busy()
 	claimants := make([]claimant, n*n)
 	for from, row := range t {
 		var backlog, capacity, sending, links float64
@@ -108,6 +121,10 @@ func claimantsOf(t mesh.Table) []claimant {
 			}
 			c := claimant{least: least, most: l.CapacityOrAssumed(), wanted: l.Rate}
 			c.weight = float64(waiting(to)) + (evenWeight*backlog+restWork.Seconds()*capacity)/links
+			if busy && waiting(to) == 0 { // only trees spread work over every link, and those show it beforehand
+				c.least *= c.weight / (c.weight + chunksWeight*kCH/6)
+			}
+			c.weight += chunksWeight*kCH/6
 			if l.Wait > 0 {
 				c.wanted = c.most
 			}

@@ -111,6 +111,7 @@ type Link struct {
 	carried   bool    // the kernel paces its lanes
 	undo      float64 // the capacity before a fall that may yet be put down to an uplink
 	undoUntil time.Duration
+	alone time.Duration
 
 	sightings int // see lookAtRest
 	lookedAt  time.Duration
@@ -207,7 +208,9 @@ func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
 	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
 	if held {
-		rate = max(l.part.allowed, min(rate, leastPulsing))
+		fresh := 1.0
+		if kOG > 0 { fresh = min(uplinkGain(max(l.queue,0), 0)/uplinkGain(l.part.queue, 0),1.1) }
+		rate = max(fresh*l.part.allowed, min(rate, leastPulsing))
 		capacity = min(capacity, rate)
 	}
 	if l.bloat.since != 0 {
@@ -278,6 +281,14 @@ func (l *Link) learn(s sample) {
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
 	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
+		full = false
+	}
+	if l.queue < l.part.queue+targetQueue/2 {
+		l.alone = max(l.alone-2*s.span, 0)
+	} else {
+		l.alone = min(l.alone+s.span, 2*seconds(kDB))
+	}
+	if l.part.pressed && l.alone < seconds(kDB) && (!overflowed || l.longQueue()) && l.loss.passed(s.sent, s.lost)*s.span.Seconds() > 0.6*s.sent*span.Seconds() && !l.pulsing() {
 		full = false
 	}
 	if full && s.held && l.trunk.Clock > l.undoUntil {

@@ -26,6 +26,7 @@ type part struct {
 	allowed float64       // 0 if they are no limit
 	even    float64       // what it would have of them if all links had like work
 	queue   time.Duration // theirs, which its packets meet too
+	pressed bool // one of them is so loaded that it may have a queue of which the table has yet to tell
 }
 
 // Share brings the uplink in the site's own row up to date, and allots the links their parts. Call it between their Describe and their Pace.
@@ -43,10 +44,14 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 	s.probeJointly(row, links, !busy && stated.Out == 0)
 	row.Uplink = mesh.Uplink{Out: s.out.within(stated.Out), In: s.in.within(stated.In)}
 
+	var pressed mesh.SiteSet
 	waits := make([]queues, len(table))
 	for i := range mesh.Site(len(table)) {
-		in := table.Inbound(i)
-		waits[i], s.far[i] = queues{table.Outbound(i).Queue, in.Queue}, lasted(s.far[i], elapsed, in, table[i].Uplink.In)
+		in, known := table.Inbound(i), table[i].Uplink
+		waits[i], s.far[i] = queues{queueOf(table.Outbound(i), known.Out), queueOf(in, known.In)}, lasted(s.far[i], elapsed, in, known.In)
+		if presses(in.Rate, known.In) {
+			pressed = pressed.With(i)
+		}
 	}
 	if working := row.Work.Busy(); !working || !s.working {
 		s.beganAt, s.working = clock, working
@@ -54,18 +59,31 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 	if s.working && clock-s.beganAt < newsTime {
 		table = alike(table, site)
 	}
-	rates := allot(table, site, waits)
+	rates, holds := allot(table, site, waits)
+	s.out.relent(holds.out, waits[site].out, elapsed)
+	s.in.relent(holds.in, waits[site].in, elapsed)
 	for to, l := range links {
 		if l == nil {
 			continue
 		}
 		l.part.allowed = rates[to] / cmp.Or(l.yield, mesh.ChunkShare)
 		l.part.queue = excused(waits[site].out, row.Uplink.Out, s.out.queued) + excused(waits[to].in, table[to].Uplink.In, s.far[to])
+		l.part.pressed = busy && (pressed.Has(mesh.Site(to)) || presses(s.out.quick, row.Uplink.Out) || (l.part.allowed > 0 && l.part.allowed < l.capacity))
 		if !busy {
 			l.part.even = restUse * l.part.allowed
 		}
 	}
 }
+
+// queueOf returns the queue of an uplink. It takes more witnesses to show one that is not known.
+func queueOf(load mesh.Load, known float64) time.Duration {
+	if known > 0 && kMET > 0 {
+		return load.Met
+	}
+	return load.Queue
+}
+
+func presses(rate, uplink float64) bool { return uplink > 0 && rate > uplink/2 }
 
 // alike returns the table with the site's own tree edges at each site that has shown no work yet.
 // All begin a step together, and each would otherwise think that it had the receivers' uplinks to itself.

@@ -25,6 +25,8 @@ const (
 	foundTime = 150 * time.Millisecond
 	// A limit is forgotten once disproved times as much has passed as last met a queue, and one that no probe has agreed with sooner.
 	disproved, doubtDisproved = 1.25, 1.1
+	// So that more can pass, one that has held chunks back for unshownTime with no queue grows by as much again in each relentTime.
+	unshownTime, relentTime = 2 * time.Second, time.Second
 )
 
 // uplink is one direction of what a site's links share. Rates are chunk bytes a second. The zero value knows of no limit.
@@ -37,6 +39,7 @@ type uplink struct {
 	quick, steady  float64       // what arrives
 	burst, highest float64       // the most of each, lately
 	queued         time.Duration // for which the queue has been long
+	unshown time.Duration // for which it has held chunks back since there was one
 }
 
 func (u *uplink) believe(capacity float64) { u.capacity, u.shown = capacity, capacity }
@@ -67,6 +70,20 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 		u.believe(0)
 	default:
 		u.capacity = max(u.capacity, u.steady)
+	}
+}
+
+// relent raises a limit that no queue bears out. Links that are idle keep a part of it, so the others alone would never exceed it.
+func (u *uplink) relent(holds bool, queue, elapsed time.Duration) {
+	switch {
+	case queue > noQueue || u.capacity == 0:
+		u.unshown = 0
+	case holds && u.unshown < unshownTime:
+		u.unshown += elapsed
+	case holds && u.capacity > mostGain*u.shown:
+		u.believe(0)
+	case holds:
+		u.capacity *= 1 + float64(elapsed)/float64(relentTime)
 	}
 }
 

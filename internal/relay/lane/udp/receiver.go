@@ -12,6 +12,9 @@ const (
 	// There is no timer: the sender follows its last packet with a ping.
 	ackTime    = 2 * time.Millisecond
 	ackPackets = 128
+	// Fewer than fewPackets wait for slowAckTime, or a slow lane would have an answer to each. A probe's do not, since it is timed by them.
+	fewPackets  = 6
+	slowAckTime = 8 * time.Millisecond
 	// ackRepeats is how many acknowledgements in a row may be lost at no cost.
 	ackRepeats = 6
 
@@ -36,6 +39,7 @@ type Receiver struct {
 	lateAt   time.Time
 	unacked  int
 	pinged   bool
+	padded   bool // the last packet was a probe's
 	acks     uint64
 	ackedAt  time.Time
 	ackedTo  [ackRepeats]uint64 // the newest packet at each of the last acknowledgements
@@ -90,6 +94,7 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	r.unacked++
 	h := wire.NewReader(packet[prefixSize:headerSize])
 	id, length, index, data := h.U32(), int(h.U16()), int(h.U8()), int(h.U8()&^headOnly)
+	r.padded = data == 0
 	if data == 0 {
 		r.pinged = r.pinged || index == shardPing
 		return nil
@@ -165,7 +170,11 @@ func (r *Receiver) end(p *partial) {
 
 // Ack appends an acknowledgement to dst, if one is due. Call it after each batch of packets.
 func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
-	if r.unacked == 0 || (!r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < ackTime) {
+	wait := ackTime
+	if r.unacked < fewPackets && !r.padded {
+		wait = slowAckTime
+	}
+	if r.unacked == 0 || (!r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < wait) {
 		return dst
 	}
 	newest, oldest := r.packets.newest, &r.ackedTo[r.acks%ackRepeats]

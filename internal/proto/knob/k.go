@@ -1,0 +1,3 @@
+package knob
+import ("os";"strconv")
+func F(n string,d float64)float64{ if v,err:=strconv.ParseFloat(os.Getenv(n),64);err==nil{return v};return d}

@@ -1,0 +1,3 @@
+package relay
+import "github.com/braid-net/braid/internal/proto/knob"
+var kG = knob.F("G",1)

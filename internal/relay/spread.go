@@ -52,7 +52,7 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 	if !r.site.busy {
 		s.idleAt = now
 	}
-	cost := time.Duration(float64(time.Duration(len(table))*frameTime)*kG)
+	cost := time.Duration(len(table)) * frameTime
 	if wait := s.paidAt.Sub(now); wait > roundsAhead*cost {
 		r.reportBy(now.Add(wait - roundsAhead*cost))
 		return

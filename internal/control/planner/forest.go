@@ -30,6 +30,8 @@ const (
 	hopChunks        = 4
 	// slowestHop bounds that, since on very slow links it is the rate that makes a step long.
 	slowestHop = 0.25
+	// A site is a root only for what it has beyond leafRoom times the rate. With less it is among the last to finish.
+	leafRoom = 1.25
 )
 
 // crossing returns the seconds that a chunk takes over an edge.
@@ -79,18 +81,9 @@ func (g *jobGraph) spare() []float64 {
 	}
 	rate := min(total/float64(2*n-2), slices.Min(room))
 	for v := range room {
-		room[v] = max(room[v]-kSP*rate, rate*1e-6)
+		room[v] = max(room[v]-leafRoom*rate, rate*1e-6)
 	}
 	return room
-}
-
-func (g *jobGraph) leafRate() float64 {
-	total, least := 0.0, math.Inf(1)
-	for v := range g.nodes() {
-		w := min(g.width(reducing, v), g.width(spreading, v))
-		total, least = total+w, min(least, w)
-	}
-	return min(total/float64(2*g.nodes()-2), least)
 }
 
 // width returns about what a node's edges to all its possible parents can carry together.
@@ -120,8 +113,7 @@ type tender struct {
 	each   []float64 // the time that one tree's edge adds
 	edges  []float64 // how many use it
 	price  []float64 // of one more
-	sustained, level float64
-	toll [phases][]float64
+	steady float64   // the time that the forest took at the start, with nothing queued
 }
 
 // tend evens out when the rows finish bytes of work, after the seconds that are queued on each; queued may be nil.
@@ -131,7 +123,7 @@ func tend(g *jobGraph, trees []pairing, queued []float64, bytes float64, budget 
 	costs := [phases]*treeCosts{newTreeCosts(n), newTreeCosts(n)}
 	for ph, c := range costs {
 		for i := range c.depth {
-			c.depth[i] = kHC * g.crossing(g.edge(phase(ph), i/n, i%n))
+			c.depth[i] = forestHeightCost * g.crossing(g.edge(phase(ph), i/n, i%n))
 		}
 	}
 	for range maxPasses {
@@ -163,12 +155,6 @@ func newTender(g *jobGraph, trees []pairing, queued []float64, bytes float64) *t
 			t.rows[e] = append(t.rows[e], lim.rowsOf[l]...)
 		}
 	}
-	rate := g.leafRate()
-	for ph := range phases {
-		for v := range g.nodes() {
-			t.toll[ph] = append(t.toll[ph], kPEN*math.Pow(min(rate/g.width(1-ph, v), 1), 4))
-		}
-	}
 	copy(t.queued, queued)
 	var last float64
 	for row, capacity := range lim.capacity {
@@ -176,21 +162,14 @@ func newTender(g *jobGraph, trees []pairing, queued []float64, bytes float64) *t
 		t.each[row] = bytes / float64(len(trees)) / (capacity * lim.unit)
 		if t.edges[row] > 0 {
 			last = max(last, t.queued[row]+t.edges[row]*t.each[row])
+			t.steady = max(t.steady, t.edges[row]*t.each[row])
 		}
 	}
+	t.steady /= last
 	for row := range rows {
 		t.queued[row] /= last
 		t.each[row] /= last
 		t.add(row, 0)
-	}
-	if queued != nil && kCAP > 0 {
-		t.level = kCAP
-		for row := range rows {
-			t.sustained = max(t.sustained, t.edges[row]*t.each[row])
-		}
-		for row := range rows {
-			t.add(row, 0)
-		}
 	}
 	return t
 }
@@ -205,8 +184,9 @@ func (t *tender) add(row int, edges float64) {
 func (t *tender) priceOf(row int, edges float64) float64 {
 	const least, most = 1e-4, 1e4 // so that a price is neither 0 nor infinite
 	price := min(max(t.queued[row]+edges*t.each[row], least), most)
-	if t.sustained > 0 && row >= t.graph.limits.links {
-		price = max(price, min(t.level*edges*t.each[row]/t.sustained, most))
+	// A leaf's sums leave long before its results come, so its uplink seems to have time to spare. But it has none over the whole step.
+	if row >= t.graph.limits.links {
+		price = max(price, min(edges*t.each[row]/t.steady, most))
 	}
 	for range steepness {
 		price *= price
@@ -245,11 +225,7 @@ func (t *tender) improve(h *half, costs *treeCosts, scale float64) {
 			for _, row := range rows {
 				price += t.price[row]
 			}
-			costs.edge[v*n+u] = price*scale + t.toll[h.phase][u]
-			if rows != nil {
-				full := t.queued[rows[0]] + (t.edges[rows[0]]+1)*t.each[rows[0]]
-				costs.edge[v*n+u] += kSOFT * full * full
-			}
+			costs.edge[v*n+u] = price * scale
 			if rows == nil {
 				costs.edge[v*n+u] = math.Inf(1)
 			}

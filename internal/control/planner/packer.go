@@ -107,10 +107,10 @@ func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
 	return queued
 }
 
-// forgive takes off the backlog that no mix can make up for. Every site receives each byte, so one that is behind
+// forgive takes off the backlog that no forest can make up for. Every site receives each byte, so one that is behind
 // stays so. Its rows would set all prices, and leave the mix free to overload other sites.
 func (g *jobGraph) forgive(net *network, queued []float64, bytes, rate float64) []float64 {
-	if kEX == 0 || g.nodes() <= mostForSimplex && kLP == 0 {
+	if g.nodes() <= mostForSimplex {
 		return queued
 	}
 	lim, typical := &g.limits, g.typical(queued)

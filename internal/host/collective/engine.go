@@ -65,7 +65,7 @@ type Engine struct {
 	closed       []*Job // the latest last
 	debts        []*debt
 	joins        uint64
-	lastAge int64
+	lastAge      int64
 	epoch        time.Time
 	early        int
 	earlyLimit   int
@@ -245,6 +245,6 @@ func (e *Engine) age(now time.Time) int64 {
 	if e.epoch.IsZero() {
 		e.epoch = now
 	}
-	e.lastAge = max(int64(now.Sub(e.epoch)), e.lastAge+int64(kTIE))
+	e.lastAge = max(int64(now.Sub(e.epoch)), e.lastAge+1) // or an early slice's sum would queue behind the whole window that came with it
 	return e.lastAge
 }

@@ -36,16 +36,14 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	}
 	arrival[j.rank] = 0
 	for newest := j.rank; others != 0; {
-		soonest := -1
+		soonest, draining := -1, j.engine.transport.Access.Table[j.sites[newest]].Draining()
 		for rank := range n {
 			if !others.Has(mesh.Site(rank)) {
 				continue
 			}
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			if !planned {
-				at += toll
-				if kX == 1 { at += 100 }
-				if kX == 2 { at += j.engine.transport.Access.Table[j.sites[newest]].Draining() }
+				at += toll + draining
 			}
 			if at < arrival[rank] && (planned || newest != slow) {
 				arrival[rank], parent[rank] = at, newest

@@ -41,7 +41,11 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	p := m.byHost[from]
 	if p != nil {
 		m.round.noteMissed() // while it still shows: a process that slept has had no Tick
+		routine := m.routine(p, msg)
 		m.hear(p, msg)
+		if routine && m.putsOffTick() {
+			return nil
+		}
 	} else {
 		m.overhear(msg)
 	}

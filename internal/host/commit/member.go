@@ -98,6 +98,7 @@ type Member struct {
 	clash   clash
 	leaving bool
 	born    time.Time
+	ticked  time.Time
 }
 
 // New returns a member that knows nothing. It sends nothing before its first
@@ -141,7 +142,7 @@ func New(cfg Config, now time.Time) *Member {
 
 // Tick does whatever is due.
 func (m *Member) Tick(now time.Time) {
-	m.now, m.alarm = now, now.Add(m.cfg.heartbeat())
+	m.now, m.ticked, m.alarm = now, now, now.Add(m.cfg.heartbeat())
 	switch {
 	case m.failure != healthy:
 	case !m.hasJoined && m.clash.certain(now):

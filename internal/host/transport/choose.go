@@ -157,7 +157,7 @@ func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
 // chooseDetour finds an unplanned path for a queue that its direct link will
 // take much longer to clear, counting the work that the detour's links already have.
 func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path, first *access.Relay) {
-	if len(r.shortest.sites) < 2 || kND==1 && !r.shortest.jammed() {
+	if len(r.shortest.sites) < 2 {
 		return nil, nil
 	}
 	rate := min(t.Access.Rate(r.shortest.sites[1]), r.shortest.capacity)
@@ -168,30 +168,16 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin
 	}
-	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
-	if r.shortest.held { latest -= t.Access.Table[t.cfg.Self.Site].Links[r.to].Wait }
+	latest := r.shortest.delay - r.shortest.held + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	choosy := q.messages[0].Mode == Edge && !r.shortest.jammed()
 	for _, p := range r.detours {
-		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && (r.shortest.jammed() || t.spares(now, p.sites[1])) {
+		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && (!choosy || t.hasSpare(now, p.sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}
 		}
 	}
 	return best, first
-}
-
-func (t *Transport) spares(now time.Time, via mesh.Site) bool {
-	row := &t.Access.Table[via]
-	if row.Uplink.Out > 0 && (!t.Access.Table.Busy() || now.Sub(t.restedAt).Seconds() < kEARLY) && kEARLY > 0 {
-		return false
-	}
-	width := 0.0
-	for _, l := range row.Links { width += l.Capacity }
-	if row.Uplink.Out > 0 { width = min(width, row.Uplink.Out) }
-	if p := t.Access.Plan.Plan; p != nil && len(p.Packings) > 0 && width < kTR*p.Packings[0].Rate {
-		return false
-	}
-	return true
 }
 
 func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

@@ -43,12 +43,12 @@ type path struct {
 	// From the table and the plan.
 	rtt      time.Duration // with no queues
 	delay    time.Duration // one way, with the present queues
+	held     time.Duration // the part of that delay which every other path would have too
 	backlog  time.Duration // to send what endpoints already have for its links
 	capacity float64       // of its narrowest link
 	back     float64       // and of the narrowest in the other direction
 	share    float64       // the least that a link has for each pair of sites that needs it
 	rate     float64       // this host's part of the planned rate, or else of the capacity
-	held bool
 	planned  float64       // the last planned rate
 
 	flights  fifo.Queue[*flight] // in order of sending, but for those given more time; some have landed
@@ -79,7 +79,7 @@ func (p *path) survey(table mesh.Table, crowds *crowds, hosts int) {
 		p.share = min(p.share, l.Capacity/float64(max(crowds.pairs[p.sites[i-1]][p.sites[i]], 1)))
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}
-	p.held = kJM > 0 && table[p.sites[0]].Uplink.Out+table[p.sites[len(p.sites)-1]].Uplink.In > 0 && len(p.sites) == 2 && seconds(2*minWindow/p.capacity) < jamTime
+	p.held = p.heldFor(table)
 	// Unplanned, it asks for less than a planned path would.
 	p.rate = p.capacity / float64(2*hosts)
 }
@@ -103,7 +103,7 @@ func (p *path) firstWindow() float64 {
 }
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
-func (p *path) jammed() bool { return p.delay-p.rtt/2 > jamTime && !p.held }
+func (p *path) jammed() bool { return p.delay-p.held-p.rtt/2 > jamTime }
 
 // clear reports whether the path could take a chunk without jamming. Where all links
 // are so slow that one chunk does, it would be rescued from each in turn, for ever.

@@ -98,8 +98,6 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 	if !r.stale {
 		return r
 	}
-	if !t.wasBusy { t.restedAt = now }
-	t.wasBusy = t.Access.Table.Busy()
 	r.stale, r.shortest, r.planned, r.detours = false, nil, r.planned[:0], r.detours[:0]
 	if len(r.paths) > maxPaths {
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })

@@ -169,11 +169,10 @@ type Transport struct {
 	onReplaced  []func(time.Time)
 	handlers    [types]Handler
 	peers       map[mesh.Host]*peer
-	attended    []*peer // those that need hellos or keep-alives
-	restedAt time.Time
-	wasBusy bool
-	acking      []*peer // those that are owed acknowledgements
-	scouted     []*peer // those whose ways are being checked
+	attended    []*peer   // those that need hellos or keep-alives
+	busySince   time.Time // when the table began to show work; zero at rest
+	acking      []*peer   // those that are owed acknowledgements
+	scouted     []*peer   // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
 	crowds      crowds
@@ -303,6 +302,7 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 			t.dirty = true
 		case wire.KindBulletin, wire.KindPlan:
 			t.stale = true
+			t.noteWork(now)
 		}
 	}
 	switch verdict {

@@ -40,6 +40,7 @@ func (t Table) Inbound(site Site) Load {
 
 func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 	const lateOneIn = 8 // of many links, a few have no fresh news
+	const quietOneIn = 4
 	queues, met := make([]time.Duration, 0, MaxSites), make([]time.Duration, 0, MaxSites)
 	for far := range Site(len(t)) {
 		if from, to := ends(far); t.Up(from, to) {
@@ -59,9 +60,9 @@ func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 		load.Queue = queues[len(queues)/lateOneIn]
 	}
 	load.Met = load.Queue
-	if len(met) >= 4 {
+	if len(met) >= quietOneIn {
 		slices.Sort(met)
-		load.Met = met[len(met)/4]
+		load.Met = met[len(met)/quietOneIn]
 	}
 	return load
 }

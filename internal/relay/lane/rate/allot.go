@@ -122,9 +122,9 @@ func claimantsOf(t mesh.Table) []claimant {
 			c := claimant{least: least, most: l.CapacityOrAssumed(), wanted: l.Rate}
 			c.weight = float64(waiting(to)) + (evenWeight*backlog+restWork.Seconds()*capacity)/links
 			if busy && waiting(to) == 0 { // only trees spread work over every link, and those show it beforehand
-				c.least *= c.weight / (c.weight + chunksWeight*kCH/6)
+				c.least *= c.weight / (c.weight + chunksWeight)
 			}
-			c.weight += chunksWeight*kCH/6
+			c.weight += chunksWeight
 			if l.Wait > 0 {
 				c.wanted = c.most
 			}

@@ -28,7 +28,7 @@ func TestAllotmentsFitBothEndsAndWasteNeither(t *gotest.T) {
 		}
 		rates, sums := make([][mesh.MaxSites]float64, n), make([]mesh.Uplink, n)
 		for from := range table {
-			rates[from] = allot(table, mesh.Site(from), waits)
+			rates[from], _ = allot(table, mesh.Site(from), waits)
 			for to, l := range table[from].Links {
 				if rate := &rates[from][to]; l.Up && (*rate == 0 || *rate > l.Capacity) {
 					*rate = l.Capacity
@@ -57,7 +57,8 @@ func TestAnyUplinkThatARowCanHoldGivesRates(t *gotest.T) {
 			table[from].Age, table[from].Uplink = 0, mesh.Uplink{Out: limit, In: limit}
 			table[from].Links[1-from], table[from].Work.To[1-from].Tree = mesh.Link{Up: true}, math.MaxInt64
 		}
-		if rate := allot(table, 0, make([]queues, 2))[1]; !(rate >= 0) || math.IsInf(rate, 0) {
+		rates, _ := allot(table, 0, make([]queues, 2))
+		if rate := rates[1]; !(rate >= 0) || math.IsInf(rate, 0) {
 			t.Errorf("a limit of %g gives %v", limit, rate)
 		}
 	}

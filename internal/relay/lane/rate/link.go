@@ -111,7 +111,7 @@ type Link struct {
 	carried   bool    // the kernel paces its lanes
 	undo      float64 // the capacity before a fall that may yet be put down to an uplink
 	undoUntil time.Duration
-	alone time.Duration
+	alone     time.Duration // for which it has met a longer queue than its uplinks are said to have
 
 	sightings int // see lookAtRest
 	lookedAt  time.Duration
@@ -208,9 +208,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
 	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
 	if held {
-		fresh := 1.0
-		if kOG > 0 { fresh = min(uplinkGain(max(l.queue,0), 0)/uplinkGain(l.part.queue, 0),1.1) }
-		rate = max(fresh*l.part.allowed, min(rate, leastPulsing))
+		rate = max(l.allotted(), min(rate, leastPulsing))
 		capacity = min(capacity, rate)
 	}
 	if l.bloat.since != 0 {
@@ -283,12 +281,7 @@ func (l *Link) learn(s sample) {
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
 		full = false
 	}
-	if l.queue < l.part.queue+targetQueue/2 {
-		l.alone = max(l.alone-2*s.span, 0)
-	} else {
-		l.alone = min(l.alone+s.span, 2*seconds(kDB))
-	}
-	if l.part.pressed && l.alone < seconds(kDB) && (!overflowed || l.longQueue()) && l.loss.passed(s.sent, s.lost)*s.span.Seconds() > 0.6*s.sent*span.Seconds() && !l.pulsing() {
+	if l.awaitsSiblings(s, span, overflowed) {
 		full = false
 	}
 	if full && s.held && l.trunk.Clock > l.undoUntil {

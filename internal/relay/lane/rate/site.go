@@ -26,7 +26,7 @@ type part struct {
 	allowed float64       // 0 if they are no limit
 	even    float64       // what it would have of them if all links had like work
 	queue   time.Duration // theirs, which its packets meet too
-	pressed bool // one of them is so loaded that it may have a queue of which the table has yet to tell
+	pressed bool          // one of them is so loaded that it may have a queue of which the table has yet to tell
 }
 
 // Share brings the uplink in the site's own row up to date, and allots the links their parts. Call it between their Describe and their Pace.
@@ -77,7 +77,7 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 
 // queueOf returns the queue of an uplink. It takes more witnesses to show one that is not known.
 func queueOf(load mesh.Load, known float64) time.Duration {
-	if known > 0 && kMET > 0 {
+	if known > 0 {
 		return load.Met
 	}
 	return load.Queue
@@ -107,4 +107,22 @@ func excused(queue time.Duration, uplink float64, long time.Duration) time.Durat
 		return queue
 	}
 	return 0
+}
+
+// awaitsSiblings takes a sample that took span to arrive, and reports whether its queue may yet prove an uplink's. A link meets
+// that long before the table shows it, and would take its part of the uplink for its own capacity. One that has collapsed does not wait.
+func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) bool {
+	const patience, collapsed = 3 * newsTime / 2, 0.6
+	if l.queue < l.part.queue+targetQueue/2 {
+		l.alone = max(l.alone-2*s.span, 0)
+	} else {
+		l.alone = min(l.alone+s.span, 2*patience)
+	}
+	keepsUp := l.loss.passed(s.sent, s.lost)*s.span.Seconds() > collapsed*s.sent*span.Seconds()
+	return l.part.pressed && l.alone < patience && keepsUp && (!overflowed || l.longQueue()) && !l.pulsing()
+}
+
+// allotted returns the link's part of its uplinks, corrected by the queue that it has met since the table's news of theirs.
+func (l *Link) allotted() float64 {
+	return l.part.allowed * min(uplinkGain(max(l.queue, 0), 0)/uplinkGain(l.part.queue, 0), 1+deepHaste)
 }

@@ -39,7 +39,7 @@ type uplink struct {
 	quick, steady  float64       // what arrives
 	burst, highest float64       // the most of each, lately
 	queued         time.Duration // for which the queue has been long
-	unshown time.Duration // for which it has held chunks back since there was one
+	unshown        time.Duration // for which it has held chunks back since there was one
 }
 
 func (u *uplink) believe(capacity float64) { u.capacity, u.shown = capacity, capacity }

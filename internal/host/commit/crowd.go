@@ -1,0 +1,22 @@
+package commit
+
+import "time"
+
+// A delegate's Tick walks all its neighbours, so one after each of their messages costs the square of their number.
+// With more than a crowd of them, routine messages share a Tick, which waits at most tickRest for each neighbour.
+const (
+	crowd    = 48
+	tickRest = 10 * time.Microsecond
+)
+
+// routine reports whether a message that is about to be heard only tells how far a known member has come in the open step.
+func (m *Member) routine(p *peer, msg *message) bool {
+	return m.inView() && msg.failure == healthy && msg.incarnation == p.incarnation &&
+		msg.sameView(&m.views.viewNews) && !msg.sealing && !msg.sealed && msg.next() <= m.Next()
+}
+
+// putsOffTick sets the alarm in place of a Tick, if there has just been one.
+func (m *Member) putsOffTick() bool {
+	return len(m.neighbours) > crowd && m.failure == healthy &&
+		!m.reachedOrWakeAt(m.ticked.Add(time.Duration(len(m.neighbours))*tickRest))
+}

@@ -13,9 +13,12 @@ import (
 
 const (
 	forwarders, spareForwarders = 2, 8
-	// A round of gossip costs frameTime for each site, and a lead may run roundsAhead of that. Up to ten
-	// sites that leaves one every busy period. More would take a growing share of small uplinks, and of the leads' processors.
-	frameTime   = access.BusyPeriod / 10
+	// Under load, rounds of gossip keep to uplinkShare of the smallest uplink, if that leaves one in every longestRound.
+	uplinkShare  = 0.01
+	longestRound = 3 * access.BusyPeriod
+	// At rest each probe's result hurries one. They are then restFrame apart for each site.
+	restFrame = 4 * time.Millisecond
+	// A lead may be so many rounds ahead of either.
 	roundsAhead = 3
 	// A site's gossip is overdue after these, under load and at rest.
 	overdueBusy = 5 * access.BusyPeriod
@@ -24,13 +27,14 @@ const (
 
 // spread is what a lead has yet to pass on.
 type spread struct {
-	news     mesh.SiteSet // the rows that have changed since it last gossiped
-	fullAt   time.Time    // when it last sent all that its neighbours lack
-	idleAt   time.Time    // when it last gossiped at rest
-	paidAt   time.Time    // when its rounds so far will have been paid for
-	turn     int          // counts the full rounds
-	greeted  mesh.SiteSet // the neighbours that have had a round since their links came up
-	excerpts []byte       // scratch
+	news      mesh.SiteSet // the rows that have changed since it last gossiped
+	fullAt    time.Time    // when it last sent all that its neighbours lack
+	idleAt    time.Time    // when it last gossiped at rest
+	ahead     float64      // the rounds that it has sent early
+	countedAt time.Time
+	turn      int          // counts the full rounds
+	greeted   mesh.SiteSet // the neighbours that have had a round since their links came up
+	excerpts  []byte       // scratch
 }
 
 // unheard returns the sites whose gossip is overdue.
@@ -52,12 +56,13 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 	if !r.site.busy {
 		s.idleAt = now
 	}
-	cost := time.Duration(len(table)) * frameTime
-	if wait := s.paidAt.Sub(now); wait > roundsAhead*cost {
-		r.reportBy(now.Add(wait - roundsAhead*cost))
+	cost := r.roundTime(table, len(rows[r.cfg.Site]))
+	s.ahead, s.countedAt = max(s.ahead-float64(now.Sub(s.countedAt))/float64(cost+1), 0), now
+	if s.ahead > roundsAhead {
+		r.reportBy(now.Add(cost))
 		return
 	}
-	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + cost)
+	s.ahead++
 	full := now.Sub(s.fullAt) >= access.IdlePeriod-access.BusyPeriod
 	if full {
 		s.fullAt, s.turn, s.news = now, s.turn+1, mesh.Below(len(table))
@@ -80,6 +85,20 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 		r.gossip(now, to, s.excerpts)
 	}
 	s.news = 0
+}
+
+// roundTime returns the mean time to leave between rounds, given the size of a row.
+func (r *Relay) roundTime(table mesh.Table, size int) time.Duration {
+	if !r.site.busy {
+		return time.Duration(len(table)) * restFrame
+	}
+	var seconds float64
+	for i := range table {
+		if in := table[i].Uplink.In; in > 0 {
+			seconds = max(seconds, float64((len(table)-1)*size)/(uplinkShare*in))
+		}
+	}
+	return time.Duration(min(seconds*float64(time.Second), float64(longestRound)))
 }
 
 // reportBy brings the next bulletin forward, at rest.

@@ -113,8 +113,7 @@ func (g *jobGraph) forgive(net *network, queued []float64, bytes, rate float64) 
 	if g.nodes() <= mostForSimplex {
 		return queued
 	}
-	lim, typical := &g.limits, g.typical(queued)
-	level := typical + bytes/rate
+	lim, level := &g.limits, g.typical(queued)+bytes/rate
 	for to := range net.sites {
 		var rows []int
 		var width, backlog float64
@@ -129,7 +128,7 @@ func (g *jobGraph) forgive(net *network, queued []float64, bytes, rate float64) 
 		}
 	}
 	for row := lim.links; row < len(queued); row++ {
-		queued[row] = max(min(queued[row], level-bytes/(lim.capacity[row]*lim.unit)), kFL*typical)
+		queued[row] = max(min(queued[row], level-bytes/(lim.capacity[row]*lim.unit)), 0)
 	}
 	return queued
 }

@@ -38,8 +38,12 @@ type storm struct {
 
 func newStorm(t *testing.T, seed uint64) *storm {
 	shapes := [][]int{{1}, {3}, {1, 1}, {2, 2}, {1, 3}, {1, 1, 1}, {2, 1, 3}, {2, 2, 2}, {1, 2, 1, 1}, {1, 1, 1, 2, 1}, {2, 1, 1, 3, 1, 1}}
+	return stormIn(newWorld(t, seed, shapes[seed%uint64(len(shapes))]...))
+}
+
+func stormIn(w *world) *storm {
 	s := &storm{
-		world: newWorld(t, seed, shapes[seed%uint64(len(shapes))]...),
+		world: w,
 		cut:   map[[2]*node]bool{}, working: map[*Member]attempt{},
 	}
 	s.route, s.react = s.weather, s.train

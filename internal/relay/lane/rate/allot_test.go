@@ -93,3 +93,30 @@ func TestTenantsOnEveryLinkOfAnIdleSiteAreNoUplink(t *gotest.T) {
 		}
 	}
 }
+
+// One stream never sends more than the limit, since the idle links keep a part of it.
+func TestALimitThatAFaultLeftDoesNotHoldALoneStream(t *gotest.T) {
+	const sites, tick, capacity = 16, 40 * time.Millisecond, 50e6
+	for _, limit := range []mesh.Uplink{{Out: 1e6}, {In: 1e6}} {
+		table, from, to := mesh.NewTable(sites), mesh.Site(0), mesh.Site(1)
+		if limit.In > 0 {
+			from, to = to, from
+		}
+		for i := range table {
+			table[i].Age = 0
+			for far := range table[i].Links {
+				table[i].Links[far] = mesh.Link{Up: far != i, Capacity: capacity}
+			}
+		}
+		table[0].Uplink, table[from].Work.To[to].Stream, table[from].Links[to].Wait = limit, 1<<20, tick
+		var s Site
+		for clock := time.Hour; table[0].Uplink != (mesh.Uplink{}); clock += tick {
+			if clock > time.Hour+4*time.Second {
+				t.Fatalf("%.0f is still %.0f, though no queue has borne it out", limit, table[0].Uplink)
+			}
+			rates, _ := allot(table, from, make([]queues, sites))
+			table[from].Links[to].Rate = rates[to]
+			s.Share(clock, table, 0, mesh.Uplink{}, make([]*Link, sites))
+		}
+	}
+}

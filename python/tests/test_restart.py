@@ -62,6 +62,24 @@ def test_every_bit_of_the_weights_is_read(kind, dtype):
     assert not weights.differ()
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float64])
+def test_changes_that_cancel_in_a_sum_are_seen_in_a_large_weight(dtype):
+    original = torch.randn(5001, generator=torch.Generator().manual_seed(0)).to(dtype)
+    weight = original.clone()[1:].requires_grad_()  # as a shard may be, it is not aligned
+    weights = Weights([weight])
+    for chosen in [3, 7], [0, 4], [3, 2051], [4998, 4999], list(range(4096)):
+        for change in torch.neg, torch.flipud, torch.zeros_like, lambda values: 2 * values:
+            weight.data[chosen] = change(weight.data[chosen])
+            assert weights.differ()
+            weight.data.copy_(original[1:])
+    memory = weight.data.view(torch.uint8)
+    for byte in range(0, len(memory), 7):
+        memory[byte] ^= 1 << byte // 8 % 8
+        assert weights.differ()
+        memory[byte] ^= 1 << byte // 8 % 8
+    assert not weights.differ()
+
+
 def test_a_write_inside_a_failed_backward_pass_forbids_a_retry(sync):
     module = torch.nn.Linear(100, 64)
     restart = Restart(sync, [module], module.parameters)

@@ -5,8 +5,10 @@ from __future__ import annotations
 import zlib
 from collections.abc import Iterable
 
+import numpy as np
 import torch
 
+from ..._arrays import Bytes
 from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
 from .._data._collectives import flatten
@@ -16,15 +18,29 @@ from ._spoilt import local
 
 Tensor = torch.Tensor
 
+_MULTIPLIERS = np.frombuffer(np.random.default_rng(0).bytes(4096), np.int64) | 1  # odd, so that any change of one word shows
 
-def _checksums(shard: Tensor) -> Tensor:
+
+def _checksum_on_cpu(data: Bytes) -> int:
+    """A CRC of each row's weighted sum takes a third of the time of one of all the bytes. Two changes of sign cancel in such a sum."""
+    whole = len(data) - len(data) % _MULTIPLIERS.nbytes
+    checksum = zlib.crc32(data[whole:].data)
+    if whole:
+        rows = data[:whole].view(np.int64).reshape(-1, len(_MULTIPLIERS))
+        for summary in np.einsum("ij,j", rows, _MULTIPLIERS), np.packbits(rows < 0):
+            checksum = zlib.crc32(summary.data, checksum)
+    return checksum
+
+
+def _checksums(shard: Tensor) -> Tensor | np.int64:
     dense = shard.to_dense()
-    order = sorted(range(dense.dim()), key=dense.stride, reverse=True)  # that of its memory, which takes no copy
-    flat = flatten([dense.permute(order)])
+    if not dense.is_contiguous():  # the order of its memory takes no copy
+        dense = dense.permute(sorted(range(dense.dim()), key=dense.stride, reverse=True))
+    flat = flatten([dense])
     if not flat.numel():
         return flat
-    if flat.is_cpu and type(flat) is Tensor:  # six times as fast there
-        return torch.tensor(zlib.crc32(raw(flat).numpy().data), device="cpu")
+    if flat.is_cpu and type(flat) is Tensor:
+        return np.int64(_checksum_on_cpu(raw(flat).numpy()))
     return word_sums(flat)
 
 
@@ -43,8 +59,9 @@ class Weights:
     def differ(self) -> bool:
         return any(now.tolist() != old.tolist() for now, old in zip(self._read(), self._sums))
 
-    def _read(self) -> list[Tensor]:
-        return [_checksums(local(full_precision(parameter).detach())) for parameter in self._trained]
+    @torch.no_grad()
+    def _read(self) -> list[Tensor | np.int64]:
+        return [_checksums(local(full_precision(parameter))) for parameter in self._trained]
 
 
 class Buffers:

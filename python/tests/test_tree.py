@@ -1,4 +1,4 @@
-"""A large site's small exchanges go along a tree. Its ranks are threads here."""
+"""A large site's small exchanges go along a tree, and its large ones through a grid. Its ranks are threads here."""
 
 import os
 from datetime import timedelta
@@ -34,6 +34,35 @@ def test_results_are_those_of_one_process(size, shards):
     each(run, channels(size, shards))
 
 
+@pytest.mark.parametrize("size, teams", [(11, 1), (12, 4), (20, 2), (27, 1)])
+def test_a_grid_gives_each_team_its_own_results(size, teams):
+    largest, noise = torch.finfo(torch.float32).max, torch.randint(256, (size, 17_001), generator=torch.Generator().manual_seed(0))
+
+    def run(channel):
+        own, all, team = noise[channel.rank], noise[channel.rank % teams :: teams], channel.in_teams(teams)
+        for values, op, want in [
+            (own, "max", all.amax(0)),
+            (own[:2], "sum", all[:, :2].sum(0)),  # most shares are empty
+            (own[:0], "sum", own[:0]),
+            (own.bfloat16(), "sum", all.sum(0).bfloat16()),  # rounded once
+            (own.float(), "avg", all.float().mean(0)),
+            (torch.full(own.shape, largest), "avg", torch.full(own.shape, largest)),
+        ]:
+            exactly = {} if op == "avg" else {"rtol": 0, "atol": 0}
+            (share,) = team.reduce_scatter(values, op)
+            torch.testing.assert_close(share, want.split(team.cut(len(values)))[team.rank], **exactly)
+            torch.testing.assert_close(team.all_gather([share], team.cut(len(values))), want, **exactly)
+
+    each(run, channels(size))
+
+
+def test_a_large_call_connects_only_the_lines_of_the_grid():
+    site = channels(27)
+    before = len(os.listdir("/proc/self/fd"))
+    each(lambda channel: channel.all_gather(channel.reduce_scatter(torch.ones(9000), "sum"), channel.cut(9000)), site)
+    assert len(os.listdir("/proc/self/fd")) - before <= 27 * 6
+
+
 def test_sockets_do_not_grow_with_the_site():
     def descriptors_of_each_rank(size):
         before = len(os.listdir("/proc/self/fd"))
@@ -51,3 +80,14 @@ def test_every_rank_hears_that_one_has_gone(dead):
     site.pop(dead).group.group = None
     outcomes = together(lambda channel: channel.exchange(0), site)
     assert all(isinstance(outcome, RuntimeError) and "imed out" not in str(outcome) for outcome in outcomes)
+
+
+@pytest.mark.parametrize("gathers", [False, True])
+def test_no_rank_gets_a_result_from_a_grid_that_one_has_left(gathers):
+    def call(channel):
+        return channel.all_gather([torch.ones(9000)], [9000] * 12) if gathers else channel.reduce_scatter(torch.ones(9000), "sum")
+
+    site = channels(12)
+    each(call, site)
+    site.pop(7).group.group = None
+    assert all(isinstance(outcome, RuntimeError) and "imed out" not in str(outcome) for outcome in together(call, site))

@@ -18,20 +18,20 @@ _COMBINE = {
 
 
 def fold(parts: torch.Tensor, op: Reduction) -> torch.Tensor:
+    return fold_wide(parts, op).to(parts.dtype)
+
+
+def fold_wide(parts: torch.Tensor, op: Reduction) -> torch.Tensor:
+    """Floats are added in at least float32, and left so."""
     if op == "avg":
         return _mean(parts)
     if op == "sum" and parts.is_floating_point():
-        return _total(parts)
+        return parts.sum(0, dtype=_widened(parts.dtype))
     return functools.reduce(_COMBINE[op], parts)
 
 
 def _widened(dtype: torch.dtype) -> torch.dtype:
     return torch.promote_types(dtype, torch.float32)
-
-
-def _total(parts: torch.Tensor) -> torch.Tensor:
-    """The sum of floats, added in at least float32 and rounded once."""
-    return parts.sum(0, dtype=_widened(parts.dtype)).to(parts.dtype)
 
 
 def _mean(parts: torch.Tensor) -> torch.Tensor:
@@ -43,4 +43,4 @@ def _mean(parts: torch.Tensor) -> torch.Tensor:
         # Even then rounding can carry it past the largest, though no average lies outside its parts.
         careful = parts.to(wide).div(len(parts)).sum(0).clamp(parts.amin(0).to(wide), parts.amax(0).to(wide))
         result = torch.where(result.isfinite(), result, careful)
-    return result.to(parts.dtype)
+    return result

@@ -23,8 +23,9 @@ from ...job import Job
 from .. import _compat
 from . import _tree
 from ._fold import fold
+from ._grid import Grid
 from ._native import Teams
-from ._staging import raw
+from ._staging import Landing, raw
 
 Tensor = torch.Tensor
 
@@ -86,24 +87,6 @@ class _Lent:
         return getattr(self.group, name)
 
 
-class Landing:
-    """Where one thread receives tensors. Each is good until the thread asks for the next.
-
-    It is always the same memory, as the kernel must clear and map new pages one by one.
-    """
-
-    def __init__(self) -> None:
-        self._bytes = torch.empty(0, dtype=torch.uint8, device="cpu")
-
-    def take(self, like: Tensor, elements: int) -> Tensor:
-        size = elements * like.element_size()
-        if size == 0:
-            return like.new_empty(elements)
-        if size > len(self._bytes):
-            self._bytes = self._bytes.new_empty(size)
-        return self._bytes[:size].view(like.dtype)
-
-
 @dataclass(frozen=True)
 class Channel:
     """A process group of a site's ranks, for one thread. All must make the same calls in the same order.
@@ -157,8 +140,11 @@ class Channel:
             flat = torch.cat([shards[i] for i in self._by_rank()])
         shares = self._shares(lengths)
         # The backend's own reduce-scatter would add in 16 bits, and overflow where an average does not.
-        parts = self._swap(flat, shares, [shares[self.rank]] * self.size)
-        return fold(parts.view(self.size, shares[self.rank]), op).split([lengths[i] for i in self.mine])
+        if self._is_large:
+            share = self._through_grid(shares, lambda grid: grid.reduce_scatter(flat.cpu(), op, self.landing))
+        else:
+            share = fold(self._swap(flat, shares, [shares[self.rank]] * self.size).view(self.size, shares[self.rank]), op)
+        return share.split([lengths[i] for i in self.mine])
 
     def all_gather(self, mine: Sequence[Tensor], lengths: list[int]) -> Tensor:
         """Lay all the shards end to end, given this rank's. The result is good until the next call."""
@@ -188,7 +174,7 @@ class Channel:
         """The numbers that the site's ranks passed. After a timeout, as always on Gloo, the channel is broken."""
         if not self.group:
             return {number}
-        if getattr(self.group, "tree", None):
+        if self._is_large:
             own, size = torch.tensor([number], dtype=torch.int64, device="cpu"), self.group.size()
             return set(self._through_tree(own, [1] * size, size, timeout=timeout).tolist())
         numbers = torch.empty(self.group.size(), dtype=torch.int64, device="cpu")
@@ -196,8 +182,18 @@ class Channel:
         self.group.alltoall_base(numbers, torch.full_like(numbers, number), [], [], *limit).wait()
         return set(numbers.tolist())
 
+    @property
+    def _is_large(self) -> bool:
+        return getattr(self.group, "tree", None) is not None
+
     def _is_for_tree(self, size: int) -> bool:
-        return self.teams == 1 and size <= _tree.SMALL and getattr(self.group, "tree", None) is not None
+        return self.teams == 1 and size <= _tree.SMALL and self._is_large
+
+    def _through_grid(self, shares: list[int], exchange: Callable[[Grid], Tensor]) -> Tensor:
+        messages = _tree.Messages(self.group, self.group.timeout)
+        result = exchange(Grid(messages, range(self.group.rank() % self.teams, self.group.size(), self.teams), self.rank, shares))
+        self.group.tree.confirm(messages)
+        return result
 
     def _through_tree(
         self, own: Tensor, counts: list[int], count: int, answer: Callable[[Tensor], Tensor] = lambda all: all, timeout: float | None = None
@@ -207,7 +203,7 @@ class Channel:
             return own.cpu()
         limit, itemsize = timedelta(seconds=timeout) if timeout else self.group.timeout, own.element_size()
         sizes = [each * itemsize for each in counts]
-        return self.group.tree.combine(raw(own.cpu()), sizes, answer, count * itemsize, limit).view(own.dtype)
+        return self.group.tree.combine(raw(own.cpu()), sizes, answer, count * itemsize, _tree.Messages(self.group, limit)).view(own.dtype)
 
     def _shards_of(self, rank: int) -> range:
         return range(rank, self.shards, self.size)
@@ -238,6 +234,8 @@ class Channel:
         if self._is_for_tree(sum(received) * flat.element_size()):
             return self._through_tree(flat, received, sum(received))
         flat = flat.cpu()
+        if self._is_large:
+            return self._through_grid(received, lambda grid: grid.all_gather(flat, self.landing))
         result = self.landing.take(flat, sum(received))
         parts, works = result.split(received), []
         for member, part in enumerate(parts):

@@ -150,3 +150,21 @@ class Arrival:
     def copy_out(self, start: int, stop: int) -> None:
         if self.tensor.is_cuda:
             raw(self.tensor)[start:stop].copy_(raw(self._shared)[start:stop], non_blocking=True)
+
+
+class Landing:
+    """Where one thread receives tensors. Each is good until the thread asks for the next.
+
+    It is always the same memory, as the kernel must clear and map new pages one by one.
+    """
+
+    def __init__(self) -> None:
+        self._bytes = torch.empty(0, dtype=torch.uint8, device="cpu")
+
+    def take(self, like: Tensor, elements: int) -> Tensor:
+        size = elements * like.element_size()
+        if size == 0:
+            return like.new_empty(elements)
+        if size > len(self._bytes):
+            self._bytes = self._bytes.new_empty(size)
+        return self._bytes[:size].view(like.dtype)

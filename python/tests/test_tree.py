@@ -36,7 +36,8 @@ def test_results_are_those_of_one_process(size, shards):
 
 @pytest.mark.parametrize("size, teams", [(11, 1), (12, 4), (20, 2), (27, 1)])
 def test_a_grid_gives_each_team_its_own_results(size, teams):
-    largest, noise = torch.finfo(torch.float32).max, torch.randint(256, (size, 17_001), generator=torch.Generator().manual_seed(0))
+    largest = torch.finfo(torch.float32).max
+    noise = torch.randint(256, (size, 17_001), generator=torch.Generator().manual_seed(0))
 
     def run(channel):
         own, all, team = noise[channel.rank], noise[channel.rank % teams :: teams], channel.in_teams(teams)

@@ -36,7 +36,7 @@ class Messages:
         self.errors: list[RuntimeError] = []
 
     def swap(self, sent: Sequence[tuple[int, Tensor]] = (), received: Sequence[tuple[int, Tensor]] = ()) -> None:
-        """Each is a rank and some bytes. A first message waits for its rank to connect, so all go through the ranks in one order."""
+        """Each is a rank and some bytes. A first message waits for its rank to connect, so all take the ranks in one order."""
         works, messages = [], [*(("recv", *each) for each in received), *(("send", *each) for each in sent)]
         for verb, peer, message in sorted(messages, key=lambda each: each[1]):
             try:
@@ -61,7 +61,9 @@ class Tree:
             (subtree,) = [branch for branch in _branches(subtree) if group.rank() in branch]
         self._branches = _branches(subtree)
 
-    def combine(self, part: Tensor, sizes: Sequence[int], answer: Callable[[Tensor], Tensor], size: int, messages: Messages) -> Tensor:
+    def combine(
+        self, part: Tensor, sizes: Sequence[int], answer: Callable[[Tensor], Tensor], size: int, messages: Messages
+    ) -> Tensor:
         """The ``size`` bytes that ``answer`` makes of all the ranks' bytes, which have these ``sizes``."""
         errors = messages.errors
         below = [(branch[0], _message(sum(sizes[branch.start : branch.stop]))) for branch in self._branches]

@@ -18,11 +18,11 @@ from ._spoilt import local
 
 Tensor = torch.Tensor
 
-_MULTIPLIERS = np.frombuffer(np.random.default_rng(0).bytes(4096), np.int64) | 1  # odd, so that any change of one word shows
+_MULTIPLIERS = np.frombuffer(np.random.default_rng(0).bytes(4096), np.int64) | 1  # odd, so one word's change shows
 
 
 def _checksum_on_cpu(data: Bytes) -> int:
-    """A CRC of each row's weighted sum takes a third of the time of one of all the bytes. Two changes of sign cancel in such a sum."""
+    """Three times as fast as a CRC of all the bytes. Two changes of sign may cancel in a row's sum, so signs count apart."""
     whole = len(data) - len(data) % _MULTIPLIERS.nbytes
     checksum = zlib.crc32(data[whole:].data)
     if whole:

@@ -15,6 +15,8 @@ const (
 	// Every stream may always send baseWindow bytes beyond what has been read.
 	// Its window then grows with what its reader takes in a second or so.
 	baseWindow = 512 << 10
+	// Until it has been granted headStart it grows five times as fast, which saves a new stream a round trip.
+	headStart = 8 << 20
 	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
 	// readers can fill it, so those that are reading have a sixth more. When
 	// that is full too, a stream takes only the chunk that its reader is waiting for.
@@ -170,7 +172,9 @@ func (s *Stream) CloseRead(now time.Time) {
 // grant extends the window, when there is enough of it to be worth a message.
 func (s *Stream) grant(now time.Time) {
 	in := &s.in
-	earned := min(3*in.taken.recent(now), poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
+	earned := 3 * in.taken.recent(now)
+	earned = max(earned, min(5*earned, headStart-float64(in.read)))
+	earned = min(earned, poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
 	window := baseWindow + uint64(max(earned, 0))
 	if s.gone || in.shut || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
 		return

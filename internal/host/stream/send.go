@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// A stream may hold up to maxUnsent bytes that it has not yet sent, while
-	// the endpoint's streams hold less than unsentMemory; after that, one chunk.
-	maxUnsent    = 1 << 20
+	// A stream may hold baseUnsent bytes that it has not yet sent, or what it delivers in unsentTime: a long path is used only
+	// while enough waits to make up for its delay. Once the endpoint's streams hold unsentMemory, each may hold one chunk.
+	baseUnsent   = 1 << 20
+	unsentTime   = 300 * time.Millisecond
 	unsentMemory = 16 << 20
 	// sendMemory bounds all that they hold, but for maxQueued chunks each, and a reserve of one part in reserveShare.
 	sendMemory   = 192 << 20
@@ -32,7 +33,7 @@ const (
 	// While one stream waits, others keep the paths full. One that is loneShare
 	// of all that is sent has no such help, and is allowed loneReorderTime.
 	loneShare       = 0.95
-	loneReorderTime = 500 * time.Millisecond
+	loneReorderTime = time.Second
 )
 
 // sendPool is what the sending sides of an endpoint's streams share.
@@ -131,7 +132,7 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 	for taken < len(p) {
 		c := o.tail()
 		if c == nil || len(c.room()) == 0 {
-			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent) {
+			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= o.mostUnsent(now)) {
 				break
 			}
 			full := pool.memory >= pool.limit && o.chunks.Len() >= maxQueued
@@ -154,6 +155,10 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 		s.issue(now)
 	}
 	return taken, nil
+}
+
+func (o *sender) mostUnsent(now time.Time) int {
+	return int(min(max(o.acked.rate(now)*unsentTime.Seconds(), baseUnsent), unsentMemory/2))
 }
 
 // mayBorrow reports whether the stream may take a chunk from the reserve. Stalled readers can fill the pool, so
@@ -267,7 +272,7 @@ func (s *Stream) issue(now time.Time) {
 		s.buffer(-c.size)
 		t.Send(now, &c.message)
 	}
-	if o.offered > 0 && o.buffered <= maxUnsent/2 {
+	if o.offered > 0 && o.buffered <= o.mostUnsent(now)-baseUnsent/2 {
 		s.Notify()
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// Every stream may always send baseWindow bytes beyond what has been read.
 	// Its window then grows with what its reader takes in a second or so.
 	baseWindow = 512 << 10
-	// Until it has been granted headStart it grows five times as fast, which saves a new stream a round trip.
+	// A new stream whose reader takes half of that at once may send up to headStart, which saves it a round trip.
 	headStart = 8 << 20
 	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
 	// readers can fill it, so those that are reading have a sixth more. When
@@ -172,8 +172,11 @@ func (s *Stream) CloseRead(now time.Time) {
 // grant extends the window, when there is enough of it to be worth a message.
 func (s *Stream) grant(now time.Time) {
 	in := &s.in
-	earned := 3 * in.taken.recent(now)
-	earned = max(earned, min(5*earned, headStart-float64(in.read)))
+	taken := in.taken.recent(now)
+	earned := 3 * taken
+	if taken >= baseWindow/2 {
+		earned = max(earned, headStart-float64(in.read))
+	}
 	earned = min(earned, poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
 	window := baseWindow + uint64(max(earned, 0))
 	if s.gone || in.shut || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {

@@ -168,9 +168,10 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin
 	}
-	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	latest := r.shortest.delay - r.shortest.held + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	choosy := q.messages[0].Mode == Edge && !r.shortest.jammed()
 	for _, p := range r.detours {
-		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest {
+		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && (!choosy || t.hasSpare(now, p.sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

@@ -10,6 +10,11 @@
 // What a reader gets is always a prefix of what was written, and [io.EOF] means
 // all of it; anything else is an error at both ends.
 //
+// # Large objects
+//
+// [Endpoint.Publish] and [Endpoint.Subscribe] pass versions of a model to many
+// hosts, and [Endpoint.Copy] files. Both give way to steps.
+//
 // # Collectives
 //
 // Every host of a job calls [Endpoint.Join]. For each training step it calls

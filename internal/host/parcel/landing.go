@@ -31,6 +31,8 @@ const (
 	partialPrefix = ".braid-partial-"
 	// lockPatience lets a try that has just been cut short leave.
 	lockPatience = 3 * time.Second
+	// Smaller files than largeFile are written faster together, at the end.
+	largeFile = 1 << 20
 )
 
 // Landing is a copy that is being received. Goroutines may share its ReadAt and WriteAt.
@@ -184,7 +186,9 @@ func (l *Landing) WriteAt(p []byte, offset int64) (int, error) {
 		}
 		_, err = f.WriteAt(part, at)
 		// The disk starts now, so that little is left for Commit, which hears of any error.
-		_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
+		if l.Entries[i].Size >= largeFile {
+			_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
+		}
 		return l.blame(i, cmp.Or(err, f.Close()))
 	})
 	if err == nil {

@@ -239,7 +239,7 @@ func (o *Object) pick(h *holder, most int) (first, count int) {
 // review shares out the work again, as peers fall behind.
 func (o *Object) review(now time.Time) {
 	d := o.download
-	if slices.ContainsFunc(d.holders, func(h *holder) bool { return h.answer == kindHave && !h.source.busy() }) {
+	if o.writing < maxBusy && slices.ContainsFunc(d.holders, func(h *holder) bool { return h.answer == kindHave && !h.source.busy() }) {
 		d.forgive(func(owed debt) bool { return now.Sub(owed.since) > overdue+3*o.link(owed.by.host).RTT })
 	}
 	if now.Sub(o.marked) >= sourceWindow {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/braid-net/braid/internal/proto/knob"
 	"cmp"
 	"math"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	// streams, when both wait.
 	collectiveWeight = 7
 )
+
+var xShed = knob.F("SHED", 4) < 4
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
 type Outlet struct {
@@ -202,7 +205,7 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 // Return implements lane.Source. Where the link crawls, a chunk goes back to its source,
 // which knows which one is needed first. On another lane it would only slow that one.
 func (o *Outlet) Return(now time.Time, f *wire.Frame) {
-	if f.Class() != wire.Control && o.Crawls() {
+	if f.Class() != wire.Control && (o.Crawls() || (xShed && o.state.Up && o.state.Queued())) {
 		o.relay.drop(now, f, Congested)
 		return
 	}

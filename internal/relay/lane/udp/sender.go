@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"github.com/braid-net/braid/internal/proto/knob"
 	"encoding/binary"
 	"time"
 
@@ -43,6 +44,8 @@ const (
 	starvedGap     = 250 * time.Millisecond
 	starvedCatchUp = 100 * time.Millisecond
 )
+
+var xShed = time.Duration(knob.F("SHED", 4)*1e9)
 
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
@@ -257,7 +260,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
 // They would share the link for minutes with other lanes' chunks, and many are copies that their hosts no longer need.
 func (s *Sender) shed(now time.Time) {
-	const longest, collapse = 4 * time.Second, 3
+	const collapse = 3
+	longest := xShed
+if s.rate.Capacity() < lane.Slow {longest = 4*time.Second}
 	if s.rate.TimeFor((s.repairs.Len()+s.fresh.Len())*s.mtu.size) < longest {
 		return
 	}

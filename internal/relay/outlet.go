@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"cmp"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"slices"
 	"time"

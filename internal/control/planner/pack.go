@@ -8,13 +8,13 @@ import (
 	"github.com/braid-net/braid/internal/control/planner/simplex"
 )
 
-var xPh = 2*phase(math.Ceil(xPen))
+var xPh = 2 * phase(math.Ceil(xPen))
 var xAlpha, xPen, xPenR = knob.F("ALPHA", .5), knob.F("PEN", 0), knob.F("PENR", 1)
 var (
 	// heightCost is the share of its worth that a slice loses for each second
 	// between leaf and root, counting hopDelay for each hop's queue and repairs.
 	heightCost = knob.F("HC", .1)
-	hopDelay = knob.F("HOP", .03)
+	hopDelay   = knob.F("HOP", .03)
 	// packGap is the gain a byte below which a new tree is not worth a pivot.
 	packGap = 3e-3
 )
@@ -62,7 +62,7 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 	p.trees = append(p.trees, half{}) // the pace's column
 	for ph := range xPh {
 		for row := range g.limits.capacity {
-			p.lp.Add(-xPen*[]float64{min(xPenR,1), min(2-xPenR,1)}[ph]-1e-6, []simplex.Entry{{Row: p.phaseRow(ph, row), Coef: -1}})
+			p.lp.Add(-xPen*[]float64{min(xPenR, 1), min(2-xPenR, 1)}[ph]-1e-6, []simplex.Entry{{Row: p.phaseRow(ph, row), Coef: -1}})
 			p.trees = append(p.trees, half{})
 		}
 	}
@@ -86,7 +86,9 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 func (p *packProgram) rootRow(root int) int { return len(p.graph.limits.capacity) + root }
 func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) }
 
-func (p *packProgram) phaseRow(ph phase, row int) int { return p.paceRow() + 1 + int(ph)*len(p.graph.limits.capacity) + row }
+func (p *packProgram) phaseRow(ph phase, row int) int {
+	return p.paceRow() + 1 + int(ph)*len(p.graph.limits.capacity) + row
+}
 
 func (p *packProgram) add(h half) {
 	g := p.graph
@@ -95,8 +97,10 @@ func (p *packProgram) add(h half) {
 		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
 	}
 	for _, e := range entries {
- if xPen > 0 {entries = append(entries, simplex.Entry{Row: p.phaseRow(h.phase, e.Row), Coef: 1})}
-}
+		if xPen > 0 {
+			entries = append(entries, simplex.Entry{Row: p.phaseRow(h.phase, e.Row), Coef: 1})
+		}
+	}
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
 	} else {
@@ -162,14 +166,18 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 			continue
 		}
 		costs.edge[i] = g.limits.price(p.lp, r)
-for _, l := range r[:int(xPh)/2] { for _, row := range g.limits.rowsOf[l] { costs.edge[i] += p.lp.Price(p.phaseRow(ph, row)) } }
+		for _, l := range r[:int(xPh)/2] {
+			for _, row := range g.limits.rowsOf[l] {
+				costs.edge[i] += p.lp.Price(p.phaseRow(ph, row))
+			}
+		}
 		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
 	}
 }
 
 func (p *packProgram) mix() []weighted {
 	var mix []weighted
-	for col := 1+int(xPh)*len(p.graph.limits.capacity); col < len(p.trees); col++ {
+	for col := 1 + int(xPh)*len(p.graph.limits.capacity); col < len(p.trees); col++ {
 		if weight := p.lp.Value(col); weight > 0 {
 			mix = append(mix, weighted{p.trees[col], weight})
 		}

@@ -3,6 +3,7 @@ package collective
 import (
 	"encoding/binary"
 	"fmt"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,6 +14,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
+
+var xSurge = time.Duration(knob.F("SURGE", 0) * 1e9)
 
 // Op is one operation at one member.
 type Op struct {
@@ -53,6 +56,7 @@ func (o *Op) start(now time.Time) {
 		o.turns = turnsOf(o.slices)
 	}
 	for i := range o.slices {
+		s.treeless += o.spec.work(o.slices[i].size)
 		if sl := &o.slices[i]; sl.isFor(j.rank) {
 			o.missing++
 			s.missing += o.standsFor(sl.size)
@@ -60,6 +64,10 @@ func (o *Op) start(now time.Time) {
 	}
 	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	s.pending++
+	if !s.large && !s.atTail() {
+		s.large = true
+		j.engine.transport.Surge(now.Add(xSurge))
+	}
 	o.open(now)
 	if j.rank == 0 {
 		s.lead(now, o)

@@ -2,6 +2,7 @@ package collective
 
 import (
 	"cmp"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -21,6 +22,7 @@ type slice struct {
 	trees    *schedule.Trees // nil until assigned
 	modes    modes
 	priority int64
+	hop      time.Duration
 	onward   mesh.SiteSet // this member, and those that it is to pass the result on to
 	expected int          // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []arrival    // by sender, until summed
@@ -57,6 +59,8 @@ func (sl *slice) release() {
 // It is finite so that a long step's results do not wait for all its sums.
 const spreadLater = time.Second
 
+var xOwed, xLate = knob.F("OWED", 1), knob.F("LATE", 0)
+
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
 func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 	sl := &o.slices[m.slice]
@@ -86,6 +90,13 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)+int64(o.deferral(now, sl))
 	sl.onward = cmp.Or(sl.only, mesh.Below(len(j.sites))) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
+	if how.spread == transport.Edge {
+		sl.expected = int(float64(sl.expected) * xOwed)
+	}
+	s.treeless -= o.spec.work(sl.size)
+	if rate, latency := j.scheduler.Pace(now); how.spread == transport.Edge && s.sealed && float64(j.travelling(s.treeless)) < xLate*rate/float64(len(j.cfg.Hosts[j.rank])) {
+		sl.hop = latency
+	}
 	if o.spec.reduces() && t.Root != j.rank {
 		*s.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
@@ -246,7 +257,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 		}
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
-			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater))
+			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater-sl.hop*time.Duration(sl.trees.HopsDown(rank))))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				s.unheard += sent.work

@@ -46,6 +46,24 @@ func starParents(root, ranks int) []mesh.Site {
 	return slices.Repeat([]mesh.Site{mesh.Site(root)}, ranks)
 }
 
+// HopsUp returns how many edges lie between a rank and the root, for a sum.
+func (t *Trees) HopsUp(rank int) (hops int) {
+	for ; rank != t.Root; rank = int(t.Reduce[rank]) {
+		hops++
+	}
+	return hops
+}
+
+// HopsDown returns the most edges that a result crosses after it has reached a rank.
+func (t *Trees) HopsDown(rank int) (hops int) {
+	for child := range t.Spread {
+		if t.SpreadsTo(rank, child) {
+			hops = max(hops, 1+t.HopsDown(child))
+		}
+	}
+	return hops
+}
+
 // Star has every rank talk to the root: the fewest hops.
 func Star(root, ranks int) *Trees {
 	parents := starParents(root, ranks)

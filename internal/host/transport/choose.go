@@ -60,11 +60,15 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 			return p, relay
 		}
 	}
-	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct {
+	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct || (m.Mode == Edge && now.Before(t.surgeUntil)) {
 		return r.shortest, relay
 	}
 	return t.chooseDetour(now, r, q)
 }
+
+// Surge says that all links are about to be full, which the table will not show until then. Every
+// detour would look idle, and the chunks that took them would use two links for one.
+func (t *Transport) Surge(until time.Time) { t.surgeUntil = until }
 
 // chooseInHaste chooses for a message that is hurried.
 func (t *Transport) chooseInHaste(r *route, m *Message) (*path, *access.Relay) {

@@ -236,6 +236,7 @@ func (t *Transport) tickFlights(now time.Time) {
 			}
 			t.tickControl(now, p)
 		}
+		t.hedge(now, r)
 	}
 }
 

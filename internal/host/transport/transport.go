@@ -183,6 +183,7 @@ type Transport struct {
 	stale      bool // routes must be recomputed
 	changes    uint64
 	ticked     time.Time
+	surgeUntil time.Time
 	graceUntil time.Time // no flight times out before this
 	deadline   time.Time
 }

@@ -22,37 +22,40 @@ import (
 const N, chunk, dt = 12, 57344.0, 0.002
 
 var (
-	kLook, kLater, kCrit = knob.F("LOOK", .3), knob.F("LATER", 1), knob.F("CRIT", 0)
-	kFifo, kSerial       = knob.F("FIFO", .055), knob.F("SERIAL", .022)
-	kLag, kNoise         = knob.F("LAG", .25), knob.F("NOISE", .06)
-	kPar, kMargin        = knob.F("PAR", .3), knob.F("MARGIN", 3)
-	kDetour, kOmni       = knob.F("DETOUR", .04), knob.F("OMNI", 0)
-	kStill, kDeal        = knob.F("STILL", 0), knob.F("DEAL", 0)
-	kEarly, kFirst       = knob.F("EARLY", 0), knob.F("FIRST", 0)
-	kRefer, kOwed        = knob.F("REFER", -1), knob.F("OWED", 1)
-	kMax, kParSum        = knob.F("MAX", 0), knob.F("PARSUM", 0)
-	kToll, kPress        = knob.F("TOLL", .6), knob.F("PRESS", .15)
-	kDyn, kSumWin = knob.F("DYN", 0), knob.F("SUMWIN", 0)
-	kSteal, kOpen, kTerm, kPool = knob.F("STEAL", 0), knob.F("OPEN", .11), knob.F("TERM", 0), knob.F("POOL", 0)
-kLate = knob.F("LATE", 0)
-	kDTail, kParT, kEndToll, kRAny = knob.F("DTAIL", 0), knob.F("PART", 0), knob.F("ENDTOLL", 0), knob.F("RANY", 0)
-	kThU, kThN, kLent, kSoon, kCtl = knob.F("THU", 0), knob.F("THN", 1), knob.F("LENT", 2), knob.F("SOON", .6), knob.F("CTL", 50)
-	kEager, kIdle, kFlip = knob.F("EAGER", 0), knob.F("IDLE", dt), knob.F("FLIP", 0)
-	kROwed               = knob.F("ROWED", 1)
+	kLook, kLater, kCrit               = knob.F("LOOK", .3), knob.F("LATER", 1), knob.F("CRIT", 0)
+	kFifo, kSerial                     = knob.F("FIFO", .055), knob.F("SERIAL", .022)
+	kLag, kNoise                       = knob.F("LAG", .25), knob.F("NOISE", .06)
+	kPar, kMargin                      = knob.F("PAR", .3), knob.F("MARGIN", 3)
+	kDetour, kOmni                     = knob.F("DETOUR", .04), knob.F("OMNI", 0)
+	kStill, kDeal                      = knob.F("STILL", 0), knob.F("DEAL", 0)
+	kEarly, kFirst                     = knob.F("EARLY", 0), knob.F("FIRST", 0)
+	kRefer, kOwed                      = knob.F("REFER", -1), knob.F("OWED", 1)
+	kMax, kParSum                      = knob.F("MAX", 0), knob.F("PARSUM", 0)
+	kToll, kPress                      = knob.F("TOLL", .6), knob.F("PRESS", .15)
+	kDyn, kSumWin                      = knob.F("DYN", 0), knob.F("SUMWIN", 0)
+	kSteal, kOpen, kTerm, kPool        = knob.F("STEAL", 0), knob.F("OPEN", .11), knob.F("TERM", 0), knob.F("POOL", 0)
+	kLate                              = knob.F("LATE", 0)
+	kDTail, kParT, kEndToll, kRAny     = knob.F("DTAIL", 0), knob.F("PART", 0), knob.F("ENDTOLL", 0), knob.F("RANY", 0)
+	kThU, kThN, kLent, kSoon, kCtl     = knob.F("THU", 0), knob.F("THN", 1), knob.F("LENT", 2), knob.F("SOON", .6), knob.F("CTL", 50)
+	kEager, kIdle, kFlip               = knob.F("EAGER", 0), knob.F("IDLE", dt), knob.F("FLIP", 0)
+	kThL, kLastW, kThI, kStartW, kWait = knob.F("THL", 1e-5), knob.F("LASTW", 0), knob.F("THI", 1), knob.F("STARTW", 0), knob.F("WAIT", 0)
+	kThUI, kDStart                     = knob.F("THUI", 1), knob.F("DSTART", 0)
+	kRamp, kDMid                       = knob.F("RAMP", 0), knob.F("DMID", 0)
+	kROwed                             = knob.F("ROWED", 1)
 )
 
 type slice struct {
-	root     int
-	up, down [N]int
-	wait     [N]int
-	at       float64
-sent uint32
-copies int
-parked [N][]*msg
-depth [N]float64
-late, way1 float64
-	has      [N]float64 // when it is expected there; 0 if not sent
-	way      [2][N]float64
+	root       int
+	up, down   [N]int
+	wait       [N]int
+	at         float64
+	sent       uint32
+	copies     int
+	parked     [N][]*msg
+	depth      [N]float64
+	late, way1 float64
+	has        [N]float64 // when it is expected there; 0 if not sent
+	way        [2][N]float64
 }
 type msg struct {
 	s        *slice
@@ -63,9 +66,16 @@ type msg struct {
 	referred bool
 	urgent   bool
 }
+
 func (m *msg) after(c int) bool {
-for v := range N { if m.set>>v&1 == 1 && m.s.depth[v] <= m.s.depth[c] { return false } }
-return true }
+	for v := range N {
+		if m.set>>v&1 == 1 && m.s.depth[v] <= m.s.depth[c] {
+			return false
+		}
+	}
+	return true
+}
+
 type pq []*msg
 
 func (q pq) Len() int           { return len(q) }
@@ -78,6 +88,7 @@ type link struct {
 	spec                                   *scenario.Link
 	delay, loss, cap, free, err, bel, busy float64
 	owed                                   float64
+	since                                  float64
 	q                                      pq
 	carried                                float64
 }
@@ -97,10 +108,10 @@ type world struct {
 	lat      float64
 	bytes    float64
 	referred [N][N][N]float64
-lack [N][]*slice
-need [N]int
-lent [N][N][N]float64
-summing int
+	lack     [N][]*slice
+	need     [N]int
+	lent     [N][N][N]float64
+	summing  int
 }
 
 func shards(loss, margin float64) int {
@@ -116,7 +127,27 @@ func (w *world) cross(a, b int, m *msg) {
 	}
 	if th := map[bool]float64{true: kThU, false: kThN}[m.urgent]; th > 0 {
 		spare = 0
-		for p := 41*l.loss*math.Exp(-41*l.loss); p*(2*l.delay+.02) > th; p *= float64(41+spare)*l.loss/float64(spare+1) { spare++ }
+		if m.urgent && l.since == 0 {
+			l.since = w.now
+		}
+		if m.urgent && kRamp > 0 && w.now > l.since+kRamp {
+			th = kThL
+		}
+		if float64(w.missing[a])*chunk < kLastW*w.rate {
+			th = kThL
+		}
+		if w.now < kStartW {
+			th = min(th, .005)
+		}
+		if l.free < w.now+.005 {
+			th = min(th, kThI)
+			if m.urgent {
+				th = min(th, kThUI)
+			}
+		}
+		for p := 41 * l.loss * math.Exp(-41*l.loss); p*(2*l.delay+.02) > th; p *= float64(41+spare) * l.loss / float64(spare+1) {
+			spare++
+		}
 	}
 	lost := 0
 	for p := w.r.Float64(); p > math.Exp(-float64(40+spare)*l.loss); p *= w.r.Float64() {
@@ -138,10 +169,12 @@ func (w *world) cross(a, b int, m *msg) {
 func (w *world) queue(a int, m *msg) {
 	m.key = m.s.at + kLater*float64(m.kind)
 	if m.kind == 0 {
-		m.key -= m.s.way1*kCrit * m.s.way[0][a]
+		m.key -= m.s.way1 * kCrit * m.s.way[0][a]
 	} else {
-		m.key -= m.s.way1*kCrit * m.s.way[1][m.to]
-if m.set == 1<<m.to { m.key += kTerm }
+		m.key -= m.s.way1 * kCrit * m.s.way[1][m.to]
+		if m.set == 1<<m.to {
+			m.key += kTerm
+		}
 	}
 	heap.Push(&w.l[a][m.to].q, m)
 }
@@ -149,9 +182,15 @@ func (w *world) hold(a int, s *slice, set, got uint32) {
 	w.missing[a]--
 	w.end[a] = w.now
 	s.has[a] = w.now
-	if a == s.root { w.summing-- }
+	if a == s.root {
+		w.summing--
+	}
 	if kDyn > 0 {
-		for b := range w.n { if a == s.root && b != a { w.lack[b] = append(w.lack[b], s) } }
+		for b := range w.n {
+			if a == s.root && b != a {
+				w.lack[b] = append(w.lack[b], s)
+			}
+		}
 		return
 	}
 	got |= 1 << a
@@ -164,8 +203,12 @@ func (w *world) hold(a int, s *slice, set, got uint32) {
 			}
 		}
 	}
-	if float64(w.missing[a])*chunk < w.rate*kEndToll { toll = .01 }
-for _, m := range s.parked[a] { w.queue(a, m) }
+	if float64(w.missing[a])*chunk < w.rate*kEndToll {
+		toll = .01
+	}
+	for _, m := range s.parked[a] {
+		w.queue(a, m)
+	}
 	var arr [N]float64
 	var par, hop [N]int
 	var on [N]uint32
@@ -185,8 +228,10 @@ for _, m := range s.parked[a] { w.queue(a, m) }
 				at += toll
 			}
 			if l := &w.l[a][b]; kEager > 0 && nw == a && (s.down[b] == a || (len(l.q) == 0 && l.free < w.now+kIdle)) {
-				at = float64(len(l.q))*chunk/l.bel+max(l.free-w.now, 0)+l.delay
-				if s.down[b] != a { at += kEager }
+				at = float64(len(l.q))*chunk/l.bel + max(l.free-w.now, 0) + l.delay
+				if s.down[b] != a {
+					at += kEager
+				}
 			}
 			if at < arr[b] {
 				arr[b], par[b] = at, nw
@@ -215,7 +260,11 @@ func (w *world) arrive(m *msg) {
 	case m.kind == 3:
 		m.kind = 1
 		w.l[a][m.to].owed++
-if s.has[a] > 0 {		w.queue(a, m) } else { s.parked[a] = append(s.parked[a], m) }
+		if s.has[a] > 0 {
+			w.queue(a, m)
+		} else {
+			s.parked[a] = append(s.parked[a], m)
+		}
 	case m.to != a:
 		w.cross(a, m.to, m)
 	case m.kind == 1:
@@ -224,7 +273,11 @@ if s.has[a] > 0 {		w.queue(a, m) } else { s.parked[a] = append(s.parked[a], m) }
 		if m.kind == 2 {
 			for b := range w.n {
 				if b != s.root && s.down[b] == a {
-					if kDyn > 0 { w.need[b]++ } else {w.l[a][b].owed++}
+					if kDyn > 0 {
+						w.need[b]++
+					} else {
+						w.l[a][b].owed++
+					}
 				}
 			}
 			if a != s.root {
@@ -246,20 +299,26 @@ func (w *world) take(a, b, i int) *msg {
 	m := heap.Remove(&l.q, i).(*msg)
 	l.owed--
 	m.urgent = float64(w.missing[a])*chunk <= w.rate*(3*w.lat+kPar+kParSum*float64(1-m.kind))
-if kParT > 0 && m.set == 1<<b { m.urgent = float64(w.missing[a])*chunk <= w.rate*(3*w.lat+kPar-kParT) }
+	if kParT > 0 && m.set == 1<<b {
+		m.urgent = float64(w.missing[a])*chunk <= w.rate*(3*w.lat+kPar-kParT)
+	}
 	return m
 }
 func (w *world) serve(a, b int) {
 	l := &w.l[a][b]
-	for len(l.q) > 0 && l.free-w.now < kFifo*min(l.bel/l.cap, 4) {
+	for len(l.q) > 0 && l.free-w.now < (kFifo-.015+4*chunk/l.bel)*min(l.bel/l.cap, 4) {
 		w.cross(a, b, w.take(a, b, 0))
 	}
 	for kDyn > 0 && l.free < w.now+kDyn {
 		best := -1
 		for i, s := range w.lack[b] {
-			if s.has[a] > 0 && (best < 0 || s.copies < w.lack[b][best].copies) { best = i }
+			if s.has[a] > 0 && (best < 0 || s.copies < w.lack[b][best].copies) {
+				best = i
+			}
 		}
-		if best < 0 { break }
+		if best < 0 {
+			break
+		}
 		s := w.lack[b][best]
 		w.lack[b] = slices.Delete(w.lack[b], best, best+1)
 		s.copies++
@@ -272,24 +331,35 @@ func (w *world) serve(a, b int) {
 		for c := range w.n {
 			for x := range w.n {
 				o := &w.l[c][x]
-				t := float64(len(o.q))*chunk/o.cap
-				if x == b || len(o.q) == 0 || (c != a && kSteal < 2) || t <= most { continue }
+				t := float64(len(o.q)) * chunk / o.cap
+				if x == b || len(o.q) == 0 || (c != a && kSteal < 2) || t <= most {
+					continue
+				}
 				for i := len(o.q) - 1; i >= 0; i-- {
-					if m := o.q[i]; m.kind == 1 && m.s.has[a] > 0 && m.set>>b&1 == 1 { best, most = m, t; break }
+					if m := o.q[i]; m.kind == 1 && m.s.has[a] > 0 && m.set>>b&1 == 1 {
+						best, most = m, t
+						break
+					}
 				}
 			}
 		}
-		if best == nil { break }
+		if best == nil {
+			break
+		}
 		m := &msg{s: best.s, kind: 1, to: b, urgent: float64(w.missing[a])*chunk <= w.rate*(3*w.lat+kPar)}
 		for v := range w.n {
 			for u := v; u != m.s.root && v != best.to; u = m.s.down[u] {
-				if u == b { m.set |= best.set & (1<<v) }
+				if u == b {
+					m.set |= best.set & (1 << v)
+				}
 			}
 		}
 		if o, y := &w.l[a][best.to], w.view[a][b][best.to]; kFlip > 0 && most+o.delay+o.free-w.now > kFlip+max(l.delay, (y.ready+.6*(y.owed-y.ready))/y.cap)+y.wait+w.l[b][best.to].delay {
 			m = w.take(a, best.to, slices.Index(o.q, best))
 			m.to = b
-		} else { best.set &^= m.set }
+		} else {
+			best.set &^= m.set
+		}
 		w.cross(a, b, m)
 	}
 	for kOmni > 0 && l.free < w.now+dt {
@@ -314,23 +384,32 @@ func (w *world) serve(a, b int) {
 func (w *world) detour(a, b int) {
 	l := &w.l[a][b]
 	for c := range w.n {
-		w.lent[a][c][b] *= 1-dt/.25
+		w.lent[a][c][b] *= 1 - dt/.25
 		for kRefer >= 0 && c != a && c != b && len(l.q) > 0 {
 			y := w.view[a][c][b]
-			if l.delay+w.view[a][a][b].wait+float64(len(l.q))*chunk/l.bel < kRefer+max(w.l[a][c].delay, y.ready/y.cap+y.wait)+kLent*w.lent[a][c][b]/y.cap+w.l[c][b].delay { break }
-			i := len(l.q)-1
-			for ; i >= 0; i-- {
-				if m := l.q[i]; m.kind == 1 && !m.referred && m.set>>c&1 == 0 && (m.got>>c&1 == 1 || (kRAny > 0 && m.after(c))) { break }
+			if l.delay+w.view[a][a][b].wait+float64(len(l.q))*chunk/l.bel < kRefer+max(w.l[a][c].delay, y.ready/y.cap+y.wait)+kLent*w.lent[a][c][b]/y.cap+w.l[c][b].delay {
+				break
 			}
-			if i < 0 { break }
+			i := len(l.q) - 1
+			for ; i >= 0; i-- {
+				if m := l.q[i]; m.kind == 1 && !m.referred && m.set>>c&1 == 0 && (m.got>>c&1 == 1 || (kRAny > 0 && m.after(c))) {
+					break
+				}
+			}
+			if i < 0 {
+				break
+			}
 			m := w.take(a, b, i)
 			m.kind, m.at, m.referred = 3, c, true
 			w.lent[a][c][b] += chunk
 			w.post(m, w.now+w.l[a][c].delay+.012)
 		}
 	}
-	for len(l.q) > 0 {
+	for len(l.q) > 0 && w.now > kDStart {
 		latest, best := l.delay+w.view[a][a][b].wait+float64(len(l.q))*chunk/l.bel-kDetour, -1
+		if float64(w.missing[a])*chunk > w.rate*.5 {
+			latest -= kDMid
+		}
 		for c := range w.n {
 			if c == a || c == b || w.l[a][c].free-w.now >= kFifo {
 				continue
@@ -361,7 +440,7 @@ func (w *world) table(v *snap, unassigned int) mesh.Table {
 		for b := range t {
 			if a != b {
 				t[a].Links[b] = mesh.Link{Up: true, Capacity: v[a][b].cap, RTT: time.Duration(2e9 * w.l[a][b].delay), Wait: time.Duration(1e9 * v[a][b].wait)}
-				t[a].Work.To[b].Tree = uint64(max(v[a][b].ready+kROwed*(v[a][b].owed-v[a][b].ready), 0))
+				t[a].Work.To[b].Tree = uint64(max(v[a][b].ready+kROwed*(v[a][b].owed-v[a][b].ready)+kWait*v[a][b].wait*v[a][b].cap, 0))
 			}
 		}
 	}
@@ -370,6 +449,7 @@ func (w *world) table(v *snap, unassigned int) mesh.Table {
 }
 
 var bound float64
+
 type result struct{ sync, bytes, idle0, idleMid, idleEnd float64 }
 
 func step(sc *scenario.Scenario, start float64, seed uint64) result {
@@ -418,8 +498,10 @@ func step(sc *scenario.Scenario, start float64, seed uint64) result {
 						}
 						s[a][b] = seen{l.bel, l.owed * chunk, float64(len(l.q)) * chunk, max(l.free-w.now, 0) * l.cap / l.bel}
 						in := 0.0
-						for c := range n { in += w.l[c][b].bel }
-						s[a][b].owed += float64(w.need[b])*chunk*l.bel/in
+						for c := range n {
+							in += w.l[c][b].bel
+						}
+						s[a][b].owed += float64(w.need[b]) * chunk * l.bel / in
 						caps, used = caps+l.cap*.02, used+l.carried
 					}
 					row = append(row, []float64{l.cap, l.carried / .02, 0, l.bel * .955, s[a][b].ready, s[a][b].owed, s[a][b].wait})
@@ -440,7 +522,9 @@ func step(sc *scenario.Scenario, start float64, seed uint64) result {
 		if tick%int(kCtl) == 0 && left > 0 {
 			mix = p.Plan(time.Unix(1e6, int64(w.now*1e9)), w.table(&w.view[0], left)).Packings[0]
 			w.rate, w.lat = mix.Rate, mix.Latency.Seconds()
-if tick == 0 { bound += float64(total)*chunk/w.rate }
+			if tick == 0 {
+				bound += float64(total) * chunk / w.rate
+			}
 			share = [N][N]float64{}
 			for _, t := range mix.Trees {
 				for v := range n {
@@ -466,11 +550,15 @@ if tick == 0 { bound += float64(total)*chunk/w.rate }
 			for v := range n {
 				s.up[v], s.down[v] = int(t.Reduce[v]), int(t.Spread[v])
 			}
-if float64(total-left)*chunk > kOpen*w.rate { s.late = 1 }
-if float64(left)*chunk < kLate*w.rate || kLate == 0 { s.way1 = 1 }
+			if float64(total-left)*chunk > kOpen*w.rate {
+				s.late = 1
+			}
+			if float64(left)*chunk < kLate*w.rate || kLate == 0 {
+				s.way1 = 1
+			}
 			w.begin(s)
 			left--
-w.summing++
+			w.summing++
 		}
 		for len(w.ev) > 0 && w.ev[0].key <= w.now {
 			w.arrive(heap.Pop(&w.ev).(*msg))
@@ -528,7 +616,7 @@ func (w *world) begin(s *slice) {
 		for u := v; u != s.root; u = s.down[u] {
 			h += w.l[s.down[u]][u].delay + .06
 			below[s.down[u]] = max(below[s.down[u]], h)
-s.depth[v] = h
+			s.depth[v] = h
 		}
 	}
 	s.way[1] = below
@@ -558,7 +646,10 @@ func main() {
 	}
 	for i := range out {
 		wg.Add(1)
-		func() { out[i] = step(nets[i%len(nets)], 300*(float64(i)+knob.F("OFF",0))/float64(count), uint64(i)+uint64(1e3*knob.F("OFF",0))); wg.Done() }()
+		func() {
+			out[i] = step(nets[i%len(nets)], 300*(float64(i)+knob.F("OFF", 0))/float64(count), uint64(i)+uint64(1e3*knob.F("OFF", 0)))
+			wg.Done()
+		}()
 	}
 	var m result
 	var all []float64
@@ -568,5 +659,5 @@ func main() {
 		all = append(all, r.sync)
 	}
 	slices.Sort(all)
-	fmt.Printf("%+.3v sync %.3f p50 %.2f p92 %.2f b %.3f\n", m, m.sync, all[count/2], all[count*92/100], bound/float64(count))
+	fmt.Printf("%+.4v sync %.3f p50 %.2f p92 %.2f b %.3f\n", m, m.sync, all[count/2], all[count*92/100], bound/float64(count))
 }

@@ -1,8 +1,8 @@
 package rate
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"cmp"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 

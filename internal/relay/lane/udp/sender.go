@@ -1,8 +1,8 @@
 package udp
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"encoding/binary"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -45,7 +45,8 @@ const (
 	starvedCatchUp = 100 * time.Millisecond
 )
 
-var xShed = time.Duration(knob.F("SHED", 4)*1e9)
+var xCredit = knob.F("CREDIT", 0) > 0
+var xShed = time.Duration(knob.F("SHED", 4) * 1e9)
 
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
@@ -230,6 +231,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
+		if xCredit && !s.rate.Probing(s.now) && s.rate.TimeFor(s.rate.Batch()) > 3*time.Millisecond {
+			s.unfed = 0
+		}
 	}
 	burst := s.burst()
 	s.shed(now)
@@ -260,14 +264,16 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
 // They would share the link for minutes with other lanes' chunks, and many are copies that their hosts no longer need.
 func (s *Sender) shed(now time.Time) {
-	const collapse = 3
+	collapse, begun := 1.5, 1
 	longest := xShed
-if s.rate.Capacity() < lane.Slow {longest = 4*time.Second}
+	if s.rate.Capacity() < lane.Slow {
+		longest, collapse, begun = 4*time.Second, 3, 2
+	}
 	if s.rate.TimeFor((s.repairs.Len()+s.fresh.Len())*s.mtu.size) < longest {
 		return
 	}
 	for i := range s.frames.Len() {
-		if f := *s.frames.At(i); !f.control && f.capacity > collapse*s.rate.Capacity() && 2*f.count < f.data {
+		if f := *s.frames.At(i); !f.control && f.capacity > collapse*s.rate.Capacity() && begun*f.count < f.data*(2+begun)/4 && (begun == 2 || int(f.next) > f.data*5/4) {
 			s.giveBack(now, f)
 		}
 	}
@@ -313,6 +319,8 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	}
 	switch {
 	case s.rate.Capacity() < lane.Slow && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case f.urgent && !f.control && margin == urgentMargin && xWorth > 0:
+		shards += spareFor(f.data, min(s.rate.Loss(), mostUrgentLoss), s.rate.RTT())
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later

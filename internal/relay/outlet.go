@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"slices"
 	"time"
@@ -29,8 +28,6 @@ const (
 	// streams, when both wait.
 	collectiveWeight = 7
 )
-
-var xShed = knob.F("SHED", 4) < 4
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
 type Outlet struct {
@@ -202,10 +199,10 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	return f
 }
 
-// Return implements lane.Source. Where the link crawls, a chunk goes back to its source,
+// Return implements lane.Source. Where the link crawls or is overfull, a chunk goes back to its source,
 // which knows which one is needed first. On another lane it would only slow that one.
 func (o *Outlet) Return(now time.Time, f *wire.Frame) {
-	if f.Class() != wire.Control && (o.Crawls() || (xShed && o.state.Up && o.state.Queued())) {
+	if f.Class() != wire.Control && (o.Crawls() || (o.state.Up && o.state.Queued())) {
 		o.relay.drop(now, f, Congested)
 		return
 	}

@@ -1,20 +1,17 @@
 package planner
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"slices"
 
 	"github.com/braid-net/braid/internal/control/planner/simplex"
 )
 
-var xPh = 2 * phase(math.Ceil(xPen))
-var xAlpha, xPen, xPenR = knob.F("ALPHA", .5), knob.F("PEN", 0), knob.F("PENR", 1)
-var (
+const (
 	// heightCost is the share of its worth that a slice loses for each second
 	// between leaf and root, counting hopDelay for each hop's queue and repairs.
-	heightCost = knob.F("HC", .1)
-	hopDelay   = knob.F("HOP", .03)
+	heightCost = 0.1
+	hopDelay   = 0.03
 	// packGap is the gain a byte below which a new tree is not worth a pivot.
 	packGap = 3e-3
 )
@@ -44,32 +41,17 @@ type packProgram struct {
 // newPackProgram starts from the warm trees that the graph still holds.
 // committed is by row of the graph's limits, or nil.
 func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
-	bounds := append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...)
-	for range xPh {
-		for _, c := range g.limits.capacity {
-			bounds = append(bounds, c*xAlpha)
-		}
-	}
-	p := &packProgram{graph: g, lp: simplex.New(bounds)}
+	p := &packProgram{graph: g, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
 	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
 	for row, bytes := range committed {
 		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
-		for ph := range xPh {
-			pace = append(pace, simplex.Entry{Row: p.phaseRow(ph, row), Coef: bytes * xAlpha})
-		}
 	}
 	p.lp.Add(1, pace)
 	p.trees = append(p.trees, half{}) // the pace's column
-	for ph := range xPh {
-		for row := range g.limits.capacity {
-			p.lp.Add(-xPen*[]float64{min(xPenR, 1), min(2-xPenR, 1)}[ph]-1e-6, []simplex.Entry{{Row: p.phaseRow(ph, row), Coef: -1}})
-			p.trees = append(p.trees, half{})
-		}
-	}
 
 	// However long the links, delay must never outweigh sending at all.
 	first := g.shallowest(reducing, 0)
-	p.heightCost = min(heightCost, heightCost/2/g.height(&first, hopDelay))
+	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay))
 	for root := range g.nodes() {
 		for ph := range phases {
 			p.add(g.shallowest(ph, root))
@@ -86,20 +68,11 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 func (p *packProgram) rootRow(root int) int { return len(p.graph.limits.capacity) + root }
 func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) }
 
-func (p *packProgram) phaseRow(ph phase, row int) int {
-	return p.paceRow() + 1 + int(ph)*len(p.graph.limits.capacity) + row
-}
-
 func (p *packProgram) add(h half) {
 	g := p.graph
 	entries := make([]simplex.Entry, 0, g.nodes()+1)
 	for v := range g.nodes() {
 		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
-	}
-	for _, e := range entries {
-		if xPen > 0 {
-			entries = append(entries, simplex.Entry{Row: p.phaseRow(h.phase, e.Row), Coef: 1})
-		}
 	}
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
@@ -166,18 +139,13 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 			continue
 		}
 		costs.edge[i] = g.limits.price(p.lp, r)
-		for _, l := range r[:int(xPh)/2] {
-			for _, row := range g.limits.rowsOf[l] {
-				costs.edge[i] += p.lp.Price(p.phaseRow(ph, row))
-			}
-		}
 		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
 	}
 }
 
 func (p *packProgram) mix() []weighted {
 	var mix []weighted
-	for col := 1 + int(xPh)*len(p.graph.limits.capacity); col < len(p.trees); col++ {
+	for col := 1; col < len(p.trees); col++ {
 		if weight := p.lp.Value(col); weight > 0 {
 			mix = append(mix, weighted{p.trees[col], weight})
 		}

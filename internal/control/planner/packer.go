@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"slices"
 	"time"
@@ -14,14 +13,14 @@ import (
 // counted here in seconds at the full rate. Plans take effect some 300 ms after
 // what they correct, so a horizon under minHorizon overshoots; one over
 // maxHorizon lets a slow link's backlog fill the window while others run dry.
-var (
-	minHorizon = knob.F("MINH", .4)
-	maxHorizon = knob.F("MAXH", .8)
+const (
+	minHorizon = 0.4
+	maxHorizon = 0.8
 )
 
 // delayWeight times a link's delay counts as backlog: what a long link sends
 // last arrives late, and later still if it needs a repair, so it should stop early.
-var delayWeight = knob.F("DW", 1.5)
+const delayWeight = 1.5
 
 // repackDrift is how far a capacity may move before the fastest mix is redone.
 const repackDrift = 0.01

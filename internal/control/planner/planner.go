@@ -15,7 +15,6 @@ package planner
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"slices"
 	"time"
 
@@ -89,7 +88,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 // a nanosecond; small clusters converge long before they have spent theirs.
 func planBudget(sites int) simplex.Budget {
 	if sites <= 6 {
-		return simplex.Budget(knob.F("BUD", 40) * 1e6)
+		return 40e6
 	}
 	return 170e6
 }

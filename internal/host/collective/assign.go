@@ -1,7 +1,6 @@
 package collective
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -29,8 +28,6 @@ const (
 	// tableLag is how long the table may take to show that a step has begun.
 	tableLag = 200 * time.Millisecond
 )
-
-var xLook = time.Duration(knob.F("LOOK", .3) * 1e9)
 
 // modes says how a slice's chunks find their paths, up and down.
 type modes struct{ reduce, spread transport.Mode }
@@ -105,7 +102,7 @@ func (s *Step) assign(now time.Time) {
 	room := s.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := s.partOfSite(now) * rate * (2*latency + xLook).Seconds()
+		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.missing + s.unheard - s.unassigned); free < s.unassigned {
 			room = free
@@ -144,20 +141,6 @@ func (o *Op) deferral(now time.Time, sl *slice) time.Duration {
 	ahead := slack * float64(s.unwindowed) / max(rate, 1)
 	s.unwindowed += sl.size
 	return time.Duration(min(ahead, 1e6) * float64(time.Second)).Truncate(stage)
-}
-
-// atTail reports whether a lost packet's round trip would now delay the step: what is
-// left is no more than the last window, and the time that it takes to cross its trees.
-func (s *Step) atTail() bool {
-	_, latency := s.job.scheduler.Pace(s.job.now)
-	return s.endsWithin(3*latency + lookahead)
-}
-
-// endsWithin reports whether the links can bring this host's missing results in that time.
-func (s *Step) endsWithin(span time.Duration) bool {
-	j := s.job
-	rate, _ := j.scheduler.Pace(j.now)
-	return float64(j.travelling(s.missing)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
 }
 
 // assign chooses the trees of the slices whose turns are before upTo, and tells every member.

@@ -1,7 +1,6 @@
 package collective
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -19,11 +18,10 @@ const (
 	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to
 	// the whole step, so the toll is high until this host's own queue for a planned hop passes longWait.
 	usualToll, pressedToll = 0.6, 0.05
+	longWait               = 0.15
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
 )
-
-var longWait = knob.F("PRESS", .15)
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.

@@ -3,7 +3,6 @@ package collective
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -14,8 +13,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
-
-var xSurge = time.Duration(knob.F("SURGE", 0) * 1e9)
 
 // Op is one operation at one member.
 type Op struct {
@@ -64,10 +61,7 @@ func (o *Op) start(now time.Time) {
 	}
 	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	s.pending++
-	if !s.large && !s.atTail() {
-		s.large = true
-		j.engine.transport.Surge(now.Add(xSurge))
-	}
+	s.noteSurge(now)
 	o.open(now)
 	if j.rank == 0 {
 		s.lead(now, o)

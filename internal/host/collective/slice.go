@@ -2,7 +2,7 @@ package collective
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
+	"math"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -22,11 +22,11 @@ type slice struct {
 	trees    *schedule.Trees // nil until assigned
 	modes    modes
 	priority int64
-	hop      time.Duration
-	onward   mesh.SiteSet // this member, and those that it is to pass the result on to
-	expected int          // the bytes of each of its chunks, as the backlog has them until they are encoded
-	partials []arrival    // by sender, until summed
-	result   *arrival     // if it came before the trees
+	perHop   time.Duration // see Step.headStart
+	onward   mesh.SiteSet  // this member, and those that it is to pass the result on to
+	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
+	partials []arrival     // by sender, until summed
+	result   *arrival      // if it came before the trees
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
@@ -59,7 +59,9 @@ func (sl *slice) release() {
 // It is finite so that a long step's results do not wait for all its sums.
 const spreadLater = time.Second
 
-var xOwed, xLate = knob.F("OWED", 1), knob.F("LATE", 0)
+// unreadyWeight is what a chunk of a planned tree counts for in its link's backlog while it waits for others. The plan evens out
+// the backlogs. At full weight, a link that is idle for want of inputs would look as busy as the one whose queue holds them.
+const unreadyWeight = 0.6
 
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
 func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
@@ -91,12 +93,10 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	sl.onward = cmp.Or(sl.only, mesh.Below(len(j.sites))) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
 	if how.spread == transport.Edge {
-		sl.expected = int(float64(sl.expected) * xOwed)
+		sl.expected = int(math.Ceil(unreadyWeight * float64(sl.expected)))
 	}
 	s.treeless -= o.spec.work(sl.size)
-	if rate, latency := j.scheduler.Pace(now); how.spread == transport.Edge && s.sealed && float64(j.travelling(s.treeless)) < xLate*rate/float64(len(j.cfg.Hosts[j.rank])) {
-		sl.hop = latency
-	}
+	sl.perHop = s.headStart(now, how)
 	if o.spec.reduces() && t.Root != j.rank {
 		*s.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
@@ -257,7 +257,8 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 		}
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
-			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater-sl.hop*time.Duration(sl.trees.HopsDown(rank))))
+			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
+			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				s.unheard += sent.work
@@ -270,6 +271,12 @@ func (o *Op) chunk(kind uint8, i int) message {
 	m := o.message(kind, i)
 	m.trees = o.slices[i].trees.Hash
 	return m
+}
+
+// sendingUp is sending for a rank's partial sum.
+func (sl *slice) sendingUp(rank int) transport.Message {
+	t := sl.trees
+	return sl.sending(sl.modes.reduce, -sl.perHop*time.Duration(t.HopsUp(rank)-1+t.HopsDown(t.Root)))
 }
 
 // sending says how to carry a chunk of the slice that yields to others for a time.

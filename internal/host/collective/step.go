@@ -30,7 +30,6 @@ type Step struct {
 	labels, replayedLabels commit.Labels // the caller's, and in a replay the members'
 
 	sealed, voted bool
-	large         bool // it has had more work than a tail
 	watched       bool // this host's caller waits for a result before the commit
 	awaited       bool // or has asked for one that was not there
 	blocker       *Op  // in a fixed job, the last that it has waited for
@@ -45,8 +44,9 @@ type Step struct {
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
-	missing      int // the work whose results this host lacks: see Op.work
-	treeless     int // and that for which it has no trees yet
+	missing      int  // the work whose results this host lacks: see Op.work
+	treeless     int  // and that for which it has no trees yet
+	large        bool // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
 	copies       map[uint32]*transfer.Copy // of each group's results, for a site that is catching up

@@ -223,7 +223,7 @@ func (t *Task) sendOn(now time.Time) {
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
 		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		sent := o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, -sl.hop*time.Duration(sl.trees.HopsUp(o.step.job.rank)-1+sl.trees.HopsDown(sl.trees.Root))))
+		sent := o.step.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.step.job.rank))
 		if o.onlyFeeds() {
 			sent.work = o.spec.work(sl.size)
 		}

@@ -2,7 +2,6 @@ package rate
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -60,8 +59,6 @@ const (
 
 	leastRate = 4e3
 )
-
-var xFall = knob.F("FALL", 0)
 
 type mode uint8
 
@@ -279,11 +276,12 @@ func (l *Link) learn(s sample) {
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
 	// Otherwise a trickle's arrivals are no measure of the link.
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
-	if xFall > 0 && l.mode == own && s.sent > 2*restShare*s.ordered && l.queue > l.part.queue+2*longQueue+l.jitter && !wasEmpty {
-		full = true
-	}
-	if xFall > 1 && full && l.mode == own && l.growth > s.span+3*l.jitter && l.queue > l.part.queue+2*longQueue+l.jitter {
-		l.averaged = s.span
+	// But a link that has shrunk is full at far less than its old rate, and what was known of it is then worth little.
+	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter {
+		full = full || (!wasEmpty && s.sent > 2*restShare*s.ordered)
+		if full && l.growth > s.span+3*l.jitter {
+			l.averaged = s.span
+		}
 	}
 	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {

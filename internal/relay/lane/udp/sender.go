@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -45,9 +44,6 @@ const (
 	starvedCatchUp = 100 * time.Millisecond
 )
 
-var xCredit = knob.F("CREDIT", 0) > 0
-var xShed = time.Duration(knob.F("SHED", 4) * 1e9)
-
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
 
@@ -80,6 +76,7 @@ type Sender struct {
 	starved    bool          // that came soon after the one before
 	lastSent   time.Duration
 	probed     time.Duration // when the last probe began
+	shedAt     time.Duration // when shedRepairs last looked
 	lastData   time.Duration
 	lastPing   time.Duration
 	reported   time.Duration
@@ -231,11 +228,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
-		if xCredit && !s.rate.Probing(s.now) && s.rate.TimeFor(s.rate.Batch()) > 3*time.Millisecond {
-			s.unfed = 0
-		}
 	}
 	burst := s.burst()
+	s.shedRepairs(now)
 	s.shed(now)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
@@ -261,19 +256,30 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	return buf, s.mtu.size
 }
 
+// shedRepairs gives back chunks that were largely lost when the link shrank. Mending them all could take seconds, in which
+// neither the table nor their hosts would know of them, while other links have room.
+func (s *Sender) shedRepairs(now time.Time) {
+	const longest, shrunk = 300 * time.Millisecond, 1.5
+	if s.rate.Capacity() < lane.Slow || s.now-s.shedAt < reportTime || s.rate.TimeFor(s.repairs.Len()*s.mtu.size) < longest {
+		return
+	}
+	s.shedAt = s.now
+	for i := range s.repairs.Len() {
+		if f := s.repairs.At(i).frame; f.capacity > shrunk*s.rate.Capacity() && 4*f.count < 3*f.data {
+			s.giveBack(now, f)
+		}
+	}
+}
+
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
 // They would share the link for minutes with other lanes' chunks, and many are copies that their hosts no longer need.
 func (s *Sender) shed(now time.Time) {
-	collapse, begun := 1.5, 1
-	longest := xShed
-	if s.rate.Capacity() < lane.Slow {
-		longest, collapse, begun = 4*time.Second, 3, 2
-	}
+	const longest, collapse = 4 * time.Second, 3
 	if s.rate.TimeFor((s.repairs.Len()+s.fresh.Len())*s.mtu.size) < longest {
 		return
 	}
 	for i := range s.frames.Len() {
-		if f := *s.frames.At(i); !f.control && f.capacity > collapse*s.rate.Capacity() && begun*f.count < f.data*(2+begun)/4 && (begun == 2 || int(f.next) > f.data*5/4) {
+		if f := *s.frames.At(i); !f.control && f.capacity > collapse*s.rate.Capacity() && 2*f.count < f.data {
 			s.giveBack(now, f)
 		}
 	}
@@ -319,8 +325,6 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	}
 	switch {
 	case s.rate.Capacity() < lane.Slow && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
-	case f.urgent && !f.control && margin == urgentMargin && xWorth > 0:
-		shards += spareFor(f.data, min(s.rate.Loss(), mostUrgentLoss), s.rate.RTT())
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later

@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"math/bits"
 	"time"
@@ -61,19 +60,6 @@ func shardsFor(need int, loss, margin float64) int {
 	skew := min(margin*margin/10, 40*margin*expected)
 	spare := (expected + margin*math.Sqrt(expected)) / (1 - loss)
 	return min(need+int(math.Round(spare+skew)), maxShards/2)
-}
-
-var xWorth = knob.F("THU", 0)
-
-func spareFor(need int, loss float64, trip time.Duration) (spare int) {
-	chance := math.Pow(1-loss, float64(need))
-	for {
-		chance *= loss * float64(need+spare) / float64(spare+1)
-		if float64(spare+1) > float64(need)*loss && chance*(trip.Seconds()+.02) < xWorth {
-			return spare
-		}
-		spare++
-	}
 }
 
 var field reedsolomon.LowLevel

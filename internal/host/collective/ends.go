@@ -1,0 +1,47 @@
+package collective
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+)
+
+// The plan's mix of trees keeps every link full in mid-step. This file is for a step's two ends, where links fall idle.
+
+// lastStretch is how much of a step's work, as time at the plan's rate, is sent by the way that it has yet to go.
+const lastStretch = 300 * time.Millisecond
+
+// noteSurge tells the transport, once, that the step has grown large enough to fill the links for a while.
+func (s *Step) noteSurge(now time.Time) {
+	if !s.large && !s.atTail() {
+		s.large = true
+		s.job.engine.transport.Surge(now.Add(tableLag))
+	}
+}
+
+// headStart returns by how much a slice that gets its trees now goes ahead of others, for each edge that it has yet to cross.
+// The last chunks on a link are then those that go no further. In mid-step that order would let the branches of a tree drift apart.
+func (s *Step) headStart(now time.Time, how modes) time.Duration {
+	if how.spread != transport.Edge || !s.sealed || !s.takesAtMost(s.treeless, lastStretch) {
+		return 0
+	}
+	_, latency := s.job.scheduler.Pace(now)
+	return latency
+}
+
+// atTail reports whether a lost packet's round trip would now delay the step: what is
+// left is no more than the last window, and the time that it takes to cross its trees.
+func (s *Step) atTail() bool {
+	_, latency := s.job.scheduler.Pace(s.job.now)
+	return s.endsWithin(3*latency + lookahead)
+}
+
+// endsWithin reports whether the links can bring this host's missing results in that time.
+func (s *Step) endsWithin(span time.Duration) bool { return s.takesAtMost(s.missing, span) }
+
+// takesAtMost reports whether the links can do some of this host's work in that time.
+func (s *Step) takesAtMost(work int, span time.Duration) bool {
+	j := s.job
+	rate, _ := j.scheduler.Pace(j.now)
+	return float64(j.travelling(work)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+}

@@ -41,3 +41,11 @@ func TestEachKindSendsLittleMoreThanItNeeds(t *testing.T) {
 		job.expect(got.bytes <= 1.15, "%s: %v", kind, got)
 	}
 }
+
+func TestALargeStepDoesNotBeginWithDetours(t *testing.T) {
+	heavy(t)
+	job := beginCalls(t, cluster(6, 1, 1), standard(t, "steady").Scale(200), 0)
+	got := job.time("all-reduce", 12e6, 1, 0, 1, time.Second)
+	t.Log(got)
+	job.expect(got.bytes <= 1.015, "%v", got)
+}

@@ -205,10 +205,10 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	return f
 }
 
-// Return implements lane.Source. Where the link crawls, a chunk goes back to its source,
+// Return implements lane.Source. Where the link crawls or is overfull, a chunk goes back to its source,
 // which knows which one is needed first. On another lane it would only slow that one.
 func (o *Outlet) Return(now time.Time, f *wire.Frame) {
-	if f.Class() != wire.Control && o.Crawls() {
+	if f.Class() != wire.Control && (o.Crawls() || (o.state.Up && o.state.Queued())) {
 		o.relay.drop(now, f, Congested)
 		return
 	}

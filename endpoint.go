@@ -59,6 +59,7 @@ type Endpoint struct {
 	jobs    map[*Job]bool          // guarded by driver
 	checked map[pki.Identity]error // guarded by driver: the verdicts on hosts' certificates that the book lacks
 	tallies tallies                // guarded by driver
+	objects objects                // guarded by driver
 	stepLog *steplog.Log           // may be nil
 	closed  context.Context
 	stop    func()
@@ -152,6 +153,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	closed, end := context.WithCancelCause(context.Background())
 	e.closed, e.stop = closed, func() { end(nil) }
 	e.driver.Do(func(time.Time) { e.core.OnReplaced(func(time.Time) { end(ErrReplaced) }) }) // the relays then turn back to the other
+	e.serveObjects()
 	e.running.Go(func() {
 		e.connect()
 		if err := e.ended(); errors.Is(err, ErrReplaced) {

@@ -53,6 +53,7 @@ func (o *Op) start(now time.Time) {
 		o.turns = turnsOf(o.slices)
 	}
 	for i := range o.slices {
+		s.treeless += o.spec.work(o.slices[i].size)
 		if sl := &o.slices[i]; sl.isFor(j.rank) {
 			o.missing++
 			s.missing += o.standsFor(sl.size)
@@ -60,6 +61,7 @@ func (o *Op) start(now time.Time) {
 	}
 	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	s.pending++
+	s.noteSurge(now)
 	o.open(now)
 	if j.rank == 0 {
 		s.lead(now, o)

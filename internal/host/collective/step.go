@@ -44,7 +44,9 @@ type Step struct {
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
-	missing      int // the work whose results this host lacks: see Op.work
+	missing      int  // the work whose results this host lacks: see Op.work
+	treeless     int  // and that for which it has no trees yet
+	large        bool // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
 	copies       map[uint32]*transfer.Copy // of each group's results, for a site that is catching up

@@ -57,7 +57,7 @@ func (e *Endpoint) Copy(ctx context.Context, fsys fs.FS, name string, targets []
 		return fmt.Errorf("copy %s: %w", name, err)
 	}
 	defer e.closeObject(c.object)
-	c.Files = source.Manifest
+	c.Files, c.object.ReadTwice = source.Manifest, source.Unsettled
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.over = ctx

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -265,6 +266,22 @@ func TestAFileThatChangesMeanwhileLeavesTheOldOneInPlace(t *testing.T) {
 		}
 		s.succeeds(a.Copy(s.Context(), changing, "f", targets("in", "b"), CopyOptions{}))
 		s.holds(in, files{"f": string(noise(2, 3e6+1))})
+	})
+}
+
+func TestAFileThatChangesThroughAMappingIsNotCopiedTorn(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		const size = 3e6
+		source := s.folderOf(files{"f": string(noise(1, size))})
+		f, err := os.OpenFile(source+"/f", os.O_RDWR, 0)
+		s.succeeds(err)
+		mapped, err := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_WRITE, syscall.MAP_SHARED)
+		s.succeeds(errors.Join(err, f.Close()))
+		s.Cleanup(func() { syscall.Munmap(mapped) })
+		clear(mapped) // only the first store to a page moves the file's times
+		s.offering(1, s.TempDir())
+		changing := eventful{os.DirFS(source), new(atomic.Int64), 30, func() { copy(mapped, noise(2, size)) }}
+		s.failsWith(s.bootForObjects(0).Copy(s.Context(), changing, "f", targets("in", "b"), CopyOptions{}), "changed while it was being")
 	})
 }
 

@@ -1,8 +1,9 @@
 """Large objects on real processes and emulated links: how fast they go, what they cost a step, and whether faults spoil them.
 
-    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 beside:5 chaos:40
+    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 chaos:40
 
-The numbers are MB, files of 15 kB, pairs of steps, and rounds. The scenario runs at a twentieth of its rates.
+The numbers are MB, files of 15 kB, and rounds. To time eight steps, run it with alone:8, and again with beside:8.
+The scenario runs at a twentieth of its rates.
 """
 
 from __future__ import annotations
@@ -140,7 +141,8 @@ class Rig:
     def python(self, mb: int) -> None:
         self.publish("python", self.pythons, mb * 10**6)
 
-    def beside(self, pairs: int) -> None:
+    def beside(self, steps: int, copying: bool = True) -> None:
+        """As a lab's first run, this and alone() take their steps at the same points of the traces."""
         size = self.scenario["job"]["bytes"] // SCALE
         for site in self.lab.sites:
             self.start_agent(site, 2)
@@ -159,20 +161,22 @@ class Rig:
             return sum(file.stat().st_blocks * 512 for file in (self.folder / self.others[-1]).rglob("*"))
 
         step(), step()
-        rows = []
-        for _ in range(pairs):
-            time.sleep(1.5)
-            alone = step()
-            copy = self.start_copy(source)
-            time.sleep(1.5)
-            before = stored()
-            rows.append((alone, step(), (stored() - before) / 1e6))
-            assert hear(copy) and hear(copy)[0] == 0
-            for site in self.others:
-                shutil.rmtree(self.folder / site / "source")
-        alone, beside, moved = map(statistics.mean, zip(*rows))
-        pairs_text = " ".join(f"{a:.2f}/{b:.2f}" for a, b, _ in rows)
-        print(f"a step: {alone:.2f} s alone, {beside:.2f} beside a copy, which moved {moved:.0f} MB ({pairs_text})", flush=True)
+        times, moved = [], 0
+        for turn in range(steps):
+            due = self.lab.ready_at + 17 + 5 * turn
+            time.sleep(max(due - 1.5 - time.time(), 0))
+            copy = self.start(self.origin, 0, *([self.lab.binary, "cp", source, "*:in"] if copying else ["true"]))
+            time.sleep(max(due - time.time(), 0))
+            moved -= stored()
+            times.append(round(step(), 2))
+            moved += stored()
+            assert not copying or copy.poll() is None, "the copy has ended too soon"
+            copy.terminate()
+            (source / "0/0").touch()  # or the next would resume
+        print(f"steps: {statistics.mean(times):.2f} s, {times}; a copy moved {moved / steps / 1e6:.0f} MB in each", flush=True)
+
+    def alone(self, steps: int) -> None:
+        self.beside(steps, copying=False)
 
     def strike(self, draw: random.Random) -> str:
         """Inject one fault. Those of the network end by themselves."""

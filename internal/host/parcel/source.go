@@ -5,18 +5,23 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path"
 	"strings"
 	"syscall"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Source reads files as they were when they were listed, or fails. Goroutines may share it.
 type Source struct {
+	// Unsettled means that some file may have been open for writing. A store to its mapping would change it, and not its times.
+	Unsettled bool
+
 	layout
 	fsys   fs.FS
 	top    string
@@ -44,6 +49,7 @@ func List(fsys fs.FS, top string) (*Source, error) {
 			if _, onDisk := info.Sys().(*syscall.Stat_t); !onDisk {
 				m.Stamp = rand.Uint64() // nothing shows that an earlier copy was of the same bytes
 			}
+			s.Unsettled = s.Unsettled || !settled(fsys, name)
 			return nil
 		case link || !info.IsDir():
 			return fmt.Errorf("%s is not a file, a link to a file, or a folder", name)
@@ -65,7 +71,21 @@ func List(fsys fs.FS, top string) (*Source, error) {
 	return s, err
 }
 
-// stamp changes with any write to a file, even if its time is then set back.
+// settled reports whether nothing has a file open for writing, which is when the kernel grants a lease on it.
+func settled(fsys fs.FS, name string) bool {
+	opened, err := fsys.Open(name)
+	if err != nil {
+		return false
+	}
+	defer opened.Close() // which ends the lease
+	f, onDisk := opened.(*os.File)
+	if onDisk {
+		_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	}
+	return onDisk && err == nil
+}
+
+// stamp changes with any other write to a file, even if its time is then set back.
 func stamp(info fs.FileInfo) uint64 {
 	b := wire.AppendU64s(nil, uint64(info.Size()), uint64(info.ModTime().UnixNano()))
 	if s, ok := info.Sys().(*syscall.Stat_t); ok {

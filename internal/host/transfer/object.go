@@ -49,6 +49,9 @@ type Storage interface {
 type Object struct {
 	// Notify, if set, is called when the object has become whole, has failed, or has become idle after that. It must not call back.
 	Notify func()
+	// ReadTwice makes the origin read everything again before it gives the digest. That finds a change which its reader does not report,
+	// and costs a second pass. Set it when something may be writing (journal/objects.md).
+	ReadTwice bool
 
 	service      *Service
 	name         Name

@@ -52,7 +52,7 @@ func (s *source) rollWindow(now time.Time) {
 
 func (s *source) mayOwe() int { return min(max(leastPieces, s.earlier, 2*s.sent), maxUploads) }
 
-func (s *source) hasRoom() bool { return s.object != nil || s.owes+askPieces <= s.mayOwe() } // see Object.room
+func (s *source) hasRoom() bool { return s.object != nil || s.owes+askPieces <= s.mayOwe() } // see Object.window
 
 func (s *Service) source(h mesh.Host, o *Object) *source {
 	i := slices.IndexFunc(s.sources, func(other *source) bool { return other.host == h && other.object == o })

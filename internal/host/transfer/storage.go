@@ -160,10 +160,33 @@ func (o *Object) hold(now time.Time, i int, hash xxh3.Uint128) {
 	if o.receiver != nil {
 		o.spread(i)
 		o.service.transport.TickBy(now.Add(newsDelay))
+	} else if o.sum.pieces == o.pieces && o.ReadTwice {
+		o.readAgain()
 	} else if o.sum.pieces == o.pieces {
 		o.final = o.sum
 	}
 	o.finish(now)
+}
+
+// readAgain gives the origin its digest, if no piece has changed.
+func (o *Object) readAgain() {
+	left := o.pieces
+	var from func(i int)
+	from = func(i int) {
+		o.read(i, func(now time.Time, buffer *wire.Frame) {
+			buffer.Release()
+			left--
+			if i+maxBusy < o.pieces {
+				from(i + maxBusy)
+			} else if left == 0 {
+				o.final = o.sum
+				o.finish(now)
+			}
+		})
+	}
+	for i := range min(maxBusy, o.pieces) {
+		from(i)
+	}
 }
 
 // spread has the other receivers told what has become of a piece.

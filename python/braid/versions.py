@@ -12,8 +12,10 @@ import math
 import mmap
 import operator
 import os
+import socket
+import weakref
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import IO, Any, NamedTuple
 
 import numpy as np
@@ -73,6 +75,12 @@ def subscribe(publisher: str, name: str, *, agent: str | None = None) -> Subscri
     return Subscription(publisher if "/" in publisher else f"{publisher}/0", name, agent)
 
 
+def _hang_up(connection: Connection) -> None:
+    """Have the agent free the last version of a subscription that was dropped. The garbage collector must not wait."""
+    with suppress(OSError):
+        connection._socket.shutdown(socket.SHUT_RDWR)
+
+
 class Subscription:
     """The latest version of a name, each time that it is asked. It is an iterator and a context manager, for one thread."""
 
@@ -80,6 +88,7 @@ class Subscription:
         self._publisher, self._name = publisher, name
         self._connection = Connection(agent)
         self._pending: tuple[Request, IO[bytes]] | None = None
+        weakref.finalize(self, _hang_up, self._connection)
 
     def next(self, timeout: float | None = None) -> Version:
         """Wait until the latest version is another than was last returned, and return all of it. Those in between are skipped.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import PATIENT, SITES
+from conftest import PATIENT, SITES, eventually
 
 import braid
 
@@ -34,6 +34,17 @@ def test_subscribers_get_the_latest_version_whole(lab):
     braid.withdraw("weights", agent=agents[0])
     with braid.subscribe(SITES[0], "weights", agent=agents[0]) as late, pytest.raises(TimeoutError):
         late.next(timeout=0.2)
+
+
+def test_a_subscription_that_is_dropped_hangs_up(lab):
+    agent = lab.env(SITES[0], 1)["BRAID_AGENT"]
+    braid.publish("brief", 1, b"x", agent=agent)
+    subscription = braid.subscribe(f"{SITES[0]}/1", "brief", agent=agent)
+    connection = subscription._connection
+    assert subscription.next(PATIENT) == (1, b"x")
+    del subscription
+    eventually(lambda: connection._ended)
+    connection.close()
 
 
 def test_mistakes_are_named(lab):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -94,20 +95,37 @@ func (b *block) complete() bool { return b.count >= b.data }
 // dataShard may reach past the frame's length, within its buffer.
 func (b *block) dataShard(index int) []byte { return b.frame.B[index*b.size : (index+1)*b.size] }
 
+// fetchBeyond has a shard that will soon be needed brought from memory, while the one given is sealed or opened.
+func (b *block) fetchBeyond(index int) {
+	const ahead = 2
+	if index+ahead < b.data {
+		memory.Fetch(b.dataShard(index + ahead))
+	}
+}
+
 // pad fills the last data shard with zeros.
 func (b *block) pad() { clear(b.frame.B[len(b.frame.B) : b.data*b.size]) }
 
 // shard returns any shard of a padded block. Parity is computed in scratch.
 func (b *block) shard(index int, scratch []byte) []byte {
 	if index < b.data {
+		b.fetchBeyond(index)
 		return b.dataShard(index)
 	}
-	parity := scratch[:b.size]
-	field.GalMulSlice(weight(index, 0), b.dataShard(0), parity)
-	for i := 1; i < b.data; i++ {
-		field.GalMulSliceXor(weight(index, i), b.dataShard(i), parity)
+	clear(scratch[:b.size])
+	for i := range b.data {
+		b.addTo(scratch, weight(index, i), i)
 	}
-	return parity
+	return scratch[:b.size]
+}
+
+// addTo adds a multiple of a data shard to the start of sum, and may spoil the bytes after that.
+// It runs on to a whole number of registers, since the odd bytes would cost half as much as all the others.
+func (b *block) addTo(sum []byte, times byte, index int) {
+	const register = 64
+	from := b.frame.B[index*b.size : cap(b.frame.B)]
+	n := min((b.size+register-1)/register*register, len(from), len(sum))
+	field.GalMulSliceXor(times, from[:n], sum[:n])
 }
 
 // assembly is a block that is being received.
@@ -128,6 +146,7 @@ func (a *assembly) put(index int, shard []byte) {
 	a.add(index)
 	if index < a.data {
 		copy(a.dataShard(index), shard)
+		a.fetchBeyond(index)
 		return
 	}
 	if a.parity == nil {
@@ -146,14 +165,17 @@ type equations [maxData][maxData]byte
 func (a *assembly) decode(rows *equations) {
 	n := a.spares
 	for row := range n {
+		var sum [maxPacket]byte
+		copy(sum[:], a.parityShard(row))
 		unknowns := rows[row][:0]
 		for i := range a.data {
 			if w := weight(int(a.indices[row]), i); a.has(i) {
-				field.GalMulSliceXor(w, a.dataShard(i), a.parityShard(row))
+				a.addTo(sum[:], w, i)
 			} else {
 				unknowns = append(unknowns, w)
 			}
 		}
+		copy(a.parityShard(row), sum[:])
 	}
 	// Every square part of a Cauchy matrix has an inverse, so no pivot is zero.
 	for pivot := range n {

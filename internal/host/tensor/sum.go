@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"unsafe"
+
+	"github.com/braid-net/braid/internal/proto/memory"
 )
 
 // blockLen elements are summed at a time: few enough that the running sums
@@ -99,6 +101,7 @@ func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp boo
 	stride := blockLen * t.Size()
 	for at := 0; at < len(dst); at += stride {
 		out := dst[at:min(at+stride, len(dst))]
+		memory.Fetch(dst[min(at+2*stride, len(dst)):min(at+3*stride, len(dst))])
 		if len(out) == stride {
 			sums.sumWhole(out, terms, at, t, divisor)
 		} else {

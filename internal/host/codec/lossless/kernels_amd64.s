@@ -75,6 +75,9 @@ done:
 	VZEROUPPER
 	RET
 
+// Merging is the first to touch a result. The processor's own prefetching stops at the end of each page.
+#define AHEAD 4096
+
 // func mergeAVX2(dst []byte, planes *byte)
 TEXT ·mergeAVX2(SB), NOSPLIT, $0-32
 	MOVQ           dst_base+0(FP), DI
@@ -85,6 +88,8 @@ TEXT ·mergeAVX2(SB), NOSPLIT, $0-32
 group:
 	SUBQ    $const_groupSize, CX
 	JLT     done
+	PREFETCHT0 AHEAD(DI)
+	PREFETCHT0 (AHEAD+64)(DI)
 	VMOVDQU (SI), Y0
 	VMOVDQU const_planeRoom(SI), Y1
 	VMOVDQU (2*const_planeRoom)(SI), Y2

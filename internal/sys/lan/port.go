@@ -107,7 +107,9 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 			return err
 		}
 		if len(f.B) > 0 && f.Kind() == wire.KindCheckup {
-			acknowledge(p.conn.Socket())
+			// Between checkups a connection is silent, so the far kernel would take their period for its round trip and pace
+			// to that: after any loss, to 30 Mbit/s. A relay that had recovered would then never pass a padded checkup.
+			rawio.Acknowledge(p.conn.Socket())
 		}
 		receive(f)
 	}
@@ -154,11 +156,4 @@ func tune(conn net.Conn, failAfter time.Duration) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 		secure.Yield(fd) // in case it came from a dialer or a listener that had not
 	})
-}
-
-// acknowledge sends at once what TCP would delay. Between checkups a connection is silent,
-// so the far kernel would take their period for its round trip and pace to that: after
-// any loss, to 30 Mbit/s. A relay that had recovered would then never pass a padded checkup.
-func acknowledge(conn net.Conn) {
-	rawio.Control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 }

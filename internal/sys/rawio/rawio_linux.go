@@ -32,11 +32,18 @@ func Control(conn io.Closer, do func(fd int)) {
 // TCPInfo returns what the kernel says of a connection or a listener; zeros if it has closed.
 func TCPInfo(conn io.Closer) (info unix.TCPInfo) {
 	Control(conn, func(fd int) {
-		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *got
-		}
+		size := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return info
+}
+
+// Acknowledge has TCP send at once any acknowledgement that it is holding back.
+func Acknowledge(conn io.Closer) {
+	Control(conn, func(fd int) {
+		on := int32(1)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+	})
 }
 
 // Socket serves one reading and one writing goroutine, and allocates nothing.

@@ -75,8 +75,8 @@ func (l *Lane) Wake() { l.wake.Raise() }
 
 // Run implements lane.Lane.
 func (l *Lane) Run(ctx context.Context) {
-	napper := newNapper()
-	defer napper.close()
+	fine := procs.NewTimer()
+	defer fine.Close()
 	buf, timer := make([]byte, MaxBatch), time.NewTimer(0)
 	for woken := false; ctx.Err() == nil; {
 		l.mu.Lock()
@@ -86,7 +86,7 @@ func (l *Lane) Run(ctx context.Context) {
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
-		deadline = deadline.Add(l.sender.Rest())
+		deadline, slack := deadline.Add(l.sender.Rest()), l.sender.rate.TimeFor(l.sender.burst())
 		if l.sender.rate.Way() == mesh.ManyPorts {
 			flows = maxFlows
 		}
@@ -98,8 +98,7 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		wait := time.Until(deadline)
 		if precise && wait < timerGrain {
-			procs.Hurry()
-			napper.nap(wait)
+			fine.Sleep(wait, slack)
 			continue
 		}
 		timer.Reset(wait)

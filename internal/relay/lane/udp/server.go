@@ -114,7 +114,7 @@ func (s *Server) read(conn *net.UDPConn) {
 			return
 		}
 		if small {
-			procs.Hurry()
+			procs.Hurry(0)
 		}
 		if err == nil {
 			now := time.Now()

@@ -1,18 +1,5 @@
 package wan
 
-import (
-	"golang.org/x/sys/unix"
-	"os"
-)
-
-func newData() []byte {
-	b := make([]byte, blockLen)
-	if os.Getenv("K_HUGE") != "" {
-		unix.Madvise(b, unix.MADV_HUGEPAGE)
-	}
-	return b
-}
-
 // blockLen is large enough that the unusable end of a block, up to one frame,
 // wastes little.
 const blockLen = 1 << 20
@@ -36,12 +23,8 @@ type block struct {
 // links are busy makes deliveries late.
 func (a *arena) reserve(bytes int) {
 	const pageLen = 4096
-	var all [][]byte
 	for ; bytes > 0; bytes -= blockLen {
-		all = append(all, newData())
-	}
-	for _, d := range all {
-		b := &block{data: d}
+		b := &block{data: make([]byte, blockLen)}
 		for i := 0; i < blockLen; i += pageLen {
 			b.data[i] = 1
 		}

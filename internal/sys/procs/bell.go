@@ -76,7 +76,7 @@ func NewTimer() *Timer {
 	return t
 }
 
-// Sleep may wake early. For a moment the process's rounds will be no longer than slack, which is how late they could make it.
+// Sleep may wake early. The process's naps will make it no later than slack.
 func (t *Timer) Sleep(d, slack time.Duration) {
 	if d > 0 {
 		Hurry(slack)

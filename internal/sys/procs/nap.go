@@ -2,9 +2,7 @@ package procs
 
 import (
 	"context"
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -14,71 +12,51 @@ import (
 	"github.com/braid-net/braid/internal/proto/drive"
 )
 
-// A host or a relay is woken for every chunk, credit and acknowledgement, and on a virtual machine waking
-// costs both it and the waker more than the work. So each of its processors works in rounds, as a network card
-// holds back its interrupts: it does all that has come, and then naps. No processor is then idle, so none is woken
-// to take a goroutine from another, and a chunk stays in the cache of the one that read it.
-var (
+// A host or a relay under a light load is woken for every chunk, credit and acknowledgement, and on a
+// virtual machine waking costs more than the work. So while it has one processor it works
+// in rounds, as a network card holds back its interrupts: it does all that has come, and then naps.
+const (
 	// A round is the most that a nap delays anything. Relays keep 25 ms of a host's chunks queued.
-	hostRound = knob("K_H", 2000)
+	hostRound = 2 * time.Millisecond
 	// A relay's work comes in smaller pieces. Its round is still well under what makes a checkup late.
-	relayRound = knob("K_R", 4000)
-	// busyRound is for several processors. What comes in a longer one would not fit their caches.
-	busyRound  = knob("K_BUSY", 1000)
-	timedRound = knob("K_TIMED", 0)
+	relayRound = 4 * time.Millisecond
 	// With less than leastWork in a round there is little to gather, and a lone small operation should not wait.
-	leastWork = knob("K_WORK", 160)
-	// More than mostNapping processors are too busy to gain.
-	mostNapping = int(knob("K_N", 4) / 1000)
-	mostProcs   = int(knob("K_MOST", 999) / 1000)
+	leastWork = 160 * time.Microsecond
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
 	nobodyRan = 3 * time.Microsecond
 )
-
-func knob(n string, d int) time.Duration {
-	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
-		d = v
-	}
-	return time.Duration(d) * time.Microsecond
-}
 
 // haste is how much less than relayRound some work can wait. It is cleared whenever the load is read.
 var haste atomic.Int64
 
 // Hurry keeps rounds within slack for a moment, for work that must be done on time.
 func Hurry(slack time.Duration) {
-	slack = max(slack, timedRound)
 	for wanted, was := int64(relayRound-slack), haste.Load(); wanted > was && !haste.CompareAndSwap(was, wanted); {
 		was = haste.Load()
 	}
 }
 
-// roundFor returns the round of a process with a load in cores, or 0 if it should not nap.
-func roundFor(longest time.Duration, load float64, procs int) time.Duration {
-	round := longest
-	if procs > 1 {
-		round = min(round, busyRound)
-	}
-	if procs > mostNapping || load*float64(round) < float64(leastWork)*float64(procs) {
-		return 0
-	}
-	return round
-}
-
-// napper keeps one processor working in rounds.
+// napper works in rounds while they are worth it.
 type napper struct {
-	round atomic.Int64 // 0 for none
-	wake  drive.Signal
+	longest time.Duration
+	round   atomic.Int64 // 0 for none
+	wake    drive.Signal
 }
 
-func (n *napper) set(round time.Duration) {
-	n.round.Store(int64(round))
-	if round > 0 {
-		n.wake.Raise()
+// follow chooses the round, given the last period's load in cores, and reports whether there is one.
+func (n *napper) follow(load float64, procs int) bool {
+	round := min(n.longest, relayRound-time.Duration(haste.Swap(0)))
+	// A processor that naps takes no work from another that has too much (journal/rounds.md).
+	if procs > 1 || load*float64(round) < float64(leastWork) {
+		n.round.Store(0)
+		return false
 	}
+	n.round.Store(int64(round))
+	n.wake.Raise()
+	return true
 }
 
-// allowed returns the round, or less if something has come up since it was set that cannot wait so long.
+// allowed returns the round, or less if something has come up since it was chosen that cannot wait so long.
 func (n *napper) allowed() time.Duration {
 	return min(time.Duration(n.round.Load()), relayRound-time.Duration(haste.Load()))
 }

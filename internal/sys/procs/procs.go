@@ -17,11 +17,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/drive"
 )
 
-var period = knob("K_PERIOD", 25000)
-var tight = knob("K_TIGHT", 0) > 0
-var after = int(knob("K_AFTER", 2) / 1000)
-
 const (
+	period = 25 * time.Millisecond
 	// Processors double when they are busier than growAt. They are cut when
 	// fewer would have stayed under shrinkTo for shrinkAfter periods.
 	growAt      = 0.8
@@ -38,30 +35,31 @@ const (
 
 // Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call.
 // If the environment sets GOMAXPROCS, it only makes threads ahead (threads.go).
-func Follow(ctx context.Context) { follow(ctx, 0, 0) }
+func Follow(ctx context.Context) { follow(ctx, new(napper), 0) }
 
 // TuneHost is Follow for a host. It also saves CPU at the price of a little delay (nap.go), and bounds garbage (garbage.go).
 func TuneHost(ctx context.Context) {
 	defer limitGarbage()()
-	follow(ctx, hostRound, int(knob("K_KEEP", 0)/1000))
+	followInRounds(ctx, hostRound, 0)
 }
 
 // TuneRelay is Follow for a relay. It too saves CPU at the price of a little delay.
-func TuneRelay(ctx context.Context) { follow(ctx, relayRound, keepFor) }
+func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound, keepFor) }
 
-func follow(ctx context.Context, longestRound time.Duration, keepFor int) {
+func followInRounds(ctx context.Context, round time.Duration, keepFor int) {
+	naps := &napper{longest: round, wake: drive.NewSignal()}
+	defer drive.Go(ctx, naps.run)()
+	follow(ctx, naps, keepFor)
+}
+
+func follow(ctx context.Context, naps *napper, keepFor int) {
 	var threads threads
 	if os.Getenv("GOMAXPROCS") != "" {
 		threads.afford(runtime.GOMAXPROCS(0))
 		return
 	}
-	nappers := make([]napper, mostNapping)
-	for i := range nappers {
-		nappers[i].wake = drive.NewSignal()
-		defer drive.Go(ctx, nappers[i].run)()
-	}
 	used := cpuTime()
-	g := governor{procs: 1, most: min(mostProcs, runtime.GOMAXPROCS(1)), keepFor: keepFor}
+	g := governor{procs: 1, most: runtime.GOMAXPROCS(1), keepFor: keepFor}
 	threads.afford(g.procs)
 	defer func() { runtime.GOMAXPROCS(threads.afford(g.most)) }()
 	for then, timer := time.Now(), time.NewTimer(period); ; {
@@ -79,15 +77,7 @@ func follow(ctx context.Context, longestRound time.Duration, keepFor int) {
 		if g.procs != was {
 			runtime.GOMAXPROCS(g.procs)
 		}
-		round := roundFor(min(longestRound, relayRound-time.Duration(haste.Swap(0))), load, g.procs)
-		for i := range nappers {
-			if i < g.procs {
-				nappers[i].set(round)
-			} else {
-				nappers[i].set(0)
-			}
-		}
-		if load < idleLoad && g.procs == 1 && round == 0 {
+		if napping := naps.follow(load, g.procs); load < idleLoad && g.procs == 1 && !napping {
 			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
 		} else {
 			timer.Reset(period)
@@ -105,25 +95,6 @@ type governor struct {
 
 // observe takes one period's load, in cores, and returns the processors to use.
 func (g *governor) observe(load float64) int {
-	if tight {
-		if load > 2.5 {
-			g.kept = min(g.kept+g.keepFor, mostKept)
-		}
-		switch need := max(int(math.Ceil(load/shrinkTo-0.6)), 1); {
-		case load > growAt*float64(g.procs)+0.1:
-			g.procs = min(2*g.procs, g.most)
-		case need < g.procs && g.kept > 0 && load < 2.5:
-			g.kept--
-		case need < g.procs:
-			g.calm, g.needed = g.calm+1, max(g.needed, need)
-			if g.calm < after*g.procs/2 {
-				return g.procs
-			}
-			g.procs = g.needed
-		}
-		g.calm, g.needed = 0, 0
-		return g.procs
-	}
 	if load > heavyLoad {
 		g.kept = min(g.kept+g.keepFor, mostKept)
 	}

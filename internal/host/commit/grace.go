@@ -126,7 +126,8 @@ func (d *delegate) forgone() (sites mesh.SiteSet) {
 		}
 		n := c.last
 		gaveUp := n != nil && (n.leaving || n.failure != healthy || (n.standing.seat == 0 && !n.standing.late && n.record.round >= x.round))
-		if gaveUp || e.post.now.Sub(later(c.heard, d.inTouchSince)) >= keepTime {
+		anew := e.post.hears(c) && !c.latest.record.exists() // it may wait for a step to end before it joins: see closing
+		if gaveUp || anew || e.post.now.Sub(later(c.heard, d.inTouchSince)) >= keepTime {
 			sites = sites.With(x.site())
 		}
 	}

@@ -24,3 +24,29 @@ func TestSitesThatEachFindTheOtherLateDoNotBothLeave(t *testing.T) {
 		t.Errorf("it would leave out %v", g.leave.Sites())
 	}
 }
+
+func TestARetryDoesNotWaitForARootThatWaitsForItsEnd(t *testing.T) {
+	c := newClub(t, 3)
+	c.each(mesh.Below(3), func(e *Elastic) { e.cfg.Grace = time.Minute })
+	c.cut[c.roster[2][0]] = true
+	c.each(pair, func(e *Elastic) { e.Open(c.now, e.Next()) })
+	c.run(3 * time.Second)
+	c.wantMembers(pair)
+	first := c.at(0, 0)
+	first.Abort(c.now, first.Next(), Fault{Site: 2, Cause: Regrouped})
+	c.run(time.Second)
+
+	// It has closed the job unheard, and joins again.
+	c.start(2)
+	c.each(third, func(e *Elastic) { e.cfg.Previous.Founding, e.cfg.Previous.Next = first.Founding(), first.Next() })
+	clear(c.cut)
+	retry := first.Next()
+	c.each(pair, func(e *Elastic) {
+		e.Insist(c.now, retry, 2)
+		e.Open(c.now, retry)
+	})
+	c.run(5 * time.Second)
+	if first.Next() == retry || !c.at(2, 0).Knows() {
+		t.Error("the step and its root wait for each other")
+	}
+}

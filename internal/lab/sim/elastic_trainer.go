@@ -212,12 +212,14 @@ func (t *elasticTrainer) begin() {
 			if s.Replayed() && !s.Sealed() { // its state will lack a step that has committed
 				j.troubles.sites[t.site].lost, j.abortedReplay = w.now, j.abortedReplay.With(t.site)
 			}
+			a.noteForfeit()
 			s.Abort(t.now(), "the loss is not a number")
 		})
 	}
 	if j.deadline > 0 && !w.calm {
 		a.after(j.deadline, func() {
 			story.expired = true
+			a.noteForfeit()
 			s.Expire(t.now())
 		})
 		a.after(j.deadline+decisionTime, func() {

@@ -107,3 +107,11 @@ func (j *elasticJob) judgeFetch(t *elasticTrainer) {
 		j.world.violate("%v must fetch the state, though it has only been late", t.process)
 	}
 }
+
+// noteForfeit is for a caller that gives up its step. As promised, a late site then loses its state, though a seat may be on its way.
+func (a *elasticAttempt) noteForfeit() {
+	t, j := a.trainer, a.trainer.job
+	if j.cfg.Grace > 0 && !a.step.Replayed() && !t.elastic.Members().Has(t.site) {
+		j.troubles.sites[t.site].lost = j.world.now
+	}
+}

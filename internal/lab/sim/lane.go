@@ -136,11 +136,12 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	}
 	together, transit := wire.Alloc(len(batch)), time.Duration(0)
 	together.B = together.B[:0]
+	queue := l.queueOf(w.now, p.machine)
 	for ; len(batch) > 0; batch = batch[size:] {
-		if w.illDrops(p.machine, to.machine) || w.loses(l) || l.overflows(w.now) {
+		if w.illDrops(p.machine, to.machine) || w.loses(l) || queue.overflows(w.now) {
 			continue
 		}
-		transit = l.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay + l.detour(p.machine, to.machine)
+		transit = queue.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay + l.detour(p.machine, to.machine)
 		packet := wire.Frame{B: batch[:size]}
 		if w.chance(l.corrupt) {
 			w.flip(packet.B)

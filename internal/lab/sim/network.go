@@ -36,6 +36,7 @@ type link struct {
 
 	// uplink is shared by all that the near site sends, and downlink by all that the far site receives. Either may be nil.
 	uplink, downlink *link
+	shaper           *shaper // may be nil
 
 	jitter    weather.Jitter
 	bursts    weather.Bursts

@@ -23,6 +23,7 @@ var (
 	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
 	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
+	scenarioShape = flag.Duration("shaper", 0, "give each relay a queue of its own, and deal them shares of the link this often")
 	scenarioWatch = flag.String("watch", "", "print what is true and what is believed of this link, such as 0>1")
 )
 
@@ -113,6 +114,9 @@ func (m measurement) run(t *testing.T) (got figures) {
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
 	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
 	s.addUplinks(sc)
+	if *scenarioShape > 0 {
+		s.shape(*scenarioShape)
+	}
 	s.bootUntilReady()
 	clock := func(at time.Duration) float64 { return m.startS + max(at-traceZero, 0).Seconds() }
 	s.followTraces(sc, clock)

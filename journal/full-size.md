@@ -193,6 +193,13 @@ With 625 processes, a link held at 6% through the start and the first step was f
 That is twice the 7 s above, but on under half the machines, and iperf3 got only 1.0 to 1.8 Gbit/s out of each. Several trunks also stayed at one lane.
 The old code was not run there, so we cannot say how much is the machines' doing and how much is ours.
 
+## The whole 3 GB, each node on its own machine
+
+**The question: does the whole 3 GB sync in under 3.0 s?** One machine cannot say. A step puts 28 GB on the links, and the floor of the design is 3.4 CPU-seconds for each, so 32 cores need 3.0 s for the bytes alone.
+
+**The fewest machines.** The links allow 1.89 s, and simulated steps take 2.31 s, so the links must be nearly full. Virginia's add up to 26.1 Gbit/s each way. Its hosts send and receive that once, and its relays twice.
+A virtual machine has carried 1.0 to 1.8 Gbit/s each way. That makes 15 to 26 hosts and 29 to 52 relays a site, or 265 to 469 machines, with nothing to spare. A small cluster comes first, to find what a machine carries with each number of cores.
+
 ## Wrong guesses
 
 - On 25 machines the fastest links ran at a third of their capacity, and we blamed having one lane for each. Two lanes gained only 0.15 s. We did not find the cause, and

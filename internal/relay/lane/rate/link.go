@@ -88,14 +88,13 @@ type Link struct {
 	sample  sample // being gathered
 	mode    mode
 
-	capacity     float64       // the rate at which the link serves Braid when it is full
-	averaged     time.Duration // the time that it is an average over; 0 if the link has just filled
-	whole        float64       // the same, with no other tenants
-	peak         float64       // of the capacity, lately
-	flow, proven float64
-	fullAt       time.Duration
-	restedAt     time.Duration // when it was last not fed
-	calm         time.Duration // for which it has been fed, and not full
+	capacity float64       // the rate at which the link serves Braid when it is full
+	averaged time.Duration // the time that it is an average over; 0 if the link has just filled
+	whole    float64       // the same, with no other tenants
+	peak     float64       // of the capacity, lately
+	fullAt   time.Duration
+	restedAt time.Duration // when it was last not fed
+	calm     time.Duration // for which it has been fed, and not full
 
 	reported, growth time.Duration // the queue that the lanes last saw, and how it had changed
 	queue, jitter    time.Duration // smoothed
@@ -130,7 +129,7 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	l := &Link{capacity: mesh.AssumedCapacity, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
-		l.peak, l.proven = l.capacity, l.capacity
+		l.peak = l.capacity
 		l.become(own)
 	}
 	if known.Shared() {
@@ -155,9 +154,6 @@ func (l *Link) become(next mode) {
 	case next == starting:
 		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
 	case next == own:
-		if l.mode == starting {
-			l.proven = l.capacity
-		}
 		l.whole = l.capacity
 	case !l.pulsing():
 		l.share.begin(l.whole, l.loss.recent)
@@ -304,10 +300,7 @@ func (l *Link) learn(s sample) {
 	}
 	if l.trunk.Busy { // a rest says nothing against it
 		l.peak *= 1 - weight(s.span, longMemory)
-		l.proven *= 1 - weight(s.span, longMemory)
 	}
-	l.flow += (l.loss.passed(s.sent, s.lost)/s.span.Seconds() - l.flow) * weight(s.span, slowMemory)
-	l.proven = max(l.proven, l.flow)
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
@@ -395,9 +388,6 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 		ahead += seconds(l.loss.passed(s.Sent, s.Lost)/l.capacity) - mesh.SlotTime
 		most = max(most, ahead-queue)
 	}
-	if l.mode == starting || most > longQueue {
-		l.probe.candid = most < targetQueue
-	}
 	if most > 3*mostBucket {
 		return // the link has shrunk
 	}
@@ -411,7 +401,6 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	case most >= mesh.SlotTime:
 		// A probe or a pulse that a bucket lets through shows nothing, and any more that probes have found was tokens.
 		l.peak, l.whole, l.bucketUntil = l.capacity, l.capacity, l.trunk.Clock+longMemory
-		l.proven = min(l.proven, l.capacity)
 	}
 }
 

@@ -74,9 +74,8 @@ func (b *Budget) affords(clock time.Duration) bool {
 type probe struct {
 	mesh.Probe // the last
 	budget     *Budget
-	again      bool // the last found more than was believed, and did not fill the link
-	atRest     bool // the link had no work when the last was ordered
-	candid     bool
+	again      bool          // the last found more than was believed, and did not fill the link
+	atRest     bool          // the link had no work when the last was ordered
 	begun      bool          // a new link has had its first
 	failures   int           // of a new link's
 	wake       int64         // the slots before this met what it left in a slow link's queue
@@ -195,35 +194,12 @@ func (l *Link) learnProbe(s *slot) {
 		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
 		return
 	}
-	if l.mode != starting && xs != "" {
-		most := 1.1 * l.proven
-		if x("p") {
-			most = l.peak
-		}
-		if x("a") {
-			most = 1.25 * l.proven
-		}
-		if x("w") {
-			most = 1.25 * l.proven
-		}
-		most = max(most, mesh.AssumedCapacity)
-		p.candid = p.candid || (filled && rate < most && rate < 1.15*l.capacity && !x("s") && (!x("t") || (rate > 0.85*l.capacity && rate > 0.7*l.proven)))
-		if x("f") && p.candid && !filled {
-			rate = min(rate, max(most, 1.5*l.proven))
-		}
-		if x("n") {
-			p.candid = filled
-		}
-		if (!p.candid || x("a")) && rate > most {
-			rate, filled = most, false
-		}
-	}
 	switch {
 	case l.peak > 0 && s.Sent+l.history.at(p.Slot-1).Sent == 0: // the link has carried work, and a stopped machine has slept through this
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
-	case !x("r") && l.hasBucket() && l.mode != starting && !filled && l.capacity >= leastPulsing: // it shows only the tokens
+	case l.hasBucket() && l.mode != starting && !filled && l.capacity >= leastPulsing: // it shows only the tokens
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))
 	case l.mode == starting:
@@ -270,15 +246,6 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 		return 0, false
 	}
 	p, leadIn := &l.probe, l.history.at(l.probe.Slot-1)
-	if x("L") && p.LeadIn == longLeadIn {
-		var sent, passed float64
-		for n := p.Slot - 2; n <= p.Slot; n++ {
-			s := l.history.at(n)
-			sent, passed = sent+s.Sent, passed+l.loss.passed(s.Sent, s.Lost)
-		}
-		rate = passed / (3*mesh.SlotTime + max(s.Queue-l.history.at(p.Slot-3).Queue, 0)).Seconds()
-		return rate, rate*(3*mesh.SlotTime).Seconds() < slowedShare*sent
-	}
 	sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.

@@ -82,9 +82,6 @@ func (l *Link) Take(clock time.Duration, slots []mesh.Slot) {
 			continue
 		}
 		number := min(max(s.Number, h.next), h.now)
-		if x("L") && l.probe.LeadIn == longLeadIn && l.probe.covers(s.Number) {
-			number = min(s.Number, h.now)
-		}
 		sum := h.at(number)
 		sum.Sent, sum.Lost = sum.Sent+s.Sent, sum.Lost+min(s.Lost, s.Sent)
 		if s.Timed && number == s.Number && len(sum.timings) < mesh.MaxRelays {

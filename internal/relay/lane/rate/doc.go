@@ -33,6 +33,7 @@
 //	share.go    the pulses
 //	way.go      whether more ports, or TCP, get past a policer
 //	probe.go    measuring a link that has no work, and the budget for that
+//	proof.go    how far to believe a probe that nothing slowed
 //	site.go     what the links have in common
 //	uplink.go   finding an uplink by the work that passes it
 //	joint.go    finding one before there is work

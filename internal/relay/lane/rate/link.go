@@ -116,6 +116,7 @@ type Link struct {
 	lookedAt  time.Duration
 	mustered  int // see Muster
 
+	proof proof
 	loss  loss
 	flood flood
 	bloat bloat
@@ -129,7 +130,7 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	l := &Link{capacity: mesh.AssumedCapacity, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
-		l.peak = l.capacity
+		l.peak, l.proof.most = l.capacity, l.capacity
 		l.become(own)
 	}
 	if known.Shared() {
@@ -150,6 +151,9 @@ func (l *Link) Muster(lanes int) {
 
 // become changes the mode.
 func (l *Link) become(next mode) {
+	if l.mode == starting {
+		l.proof.most = l.capacity
+	}
 	switch {
 	case next == starting:
 		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
@@ -301,6 +305,7 @@ func (l *Link) learn(s sample) {
 	if l.trunk.Busy { // a rest says nothing against it
 		l.peak *= 1 - weight(s.span, longMemory)
 	}
+	l.proof.observe(l.loss.passed(s.sent, s.lost), s.span, l.trunk.Busy)
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
@@ -401,6 +406,7 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	case most >= mesh.SlotTime:
 		// A probe or a pulse that a bucket lets through shows nothing, and any more that probes have found was tokens.
 		l.peak, l.whole, l.bucketUntil = l.capacity, l.capacity, l.trunk.Clock+longMemory
+		l.proof.most = min(l.proof.most, l.capacity)
 	}
 }
 

@@ -199,7 +199,8 @@ func (l *Link) learnProbe(s *slot) {
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
-	case l.hasBucket() && l.mode != starting && !filled && l.capacity >= leastPulsing: // it shows only the tokens
+	case !filled && l.mode != starting:
+		l.setCapacity(max(l.capacity, l.proof.bound(rate, l.hasBucket())))
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))
 	case l.mode == starting:
@@ -246,6 +247,9 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 		return 0, false
 	}
 	p, leadIn := &l.probe, l.history.at(l.probe.Slot-1)
+	if p.LeadIn == longLeadIn {
+		return l.measureLongProbe()
+	}
 	sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
@@ -254,6 +258,20 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	// If a new link's bucket ran out only after the lead-in, part of that rate was tokens.
 	primed := l.mode != starting || leadIn.Queue > noQueue || l.loss.excessive(leadIn.Sent, leadIn.Lost)
 	return rate, primed && rate*sending.Seconds() < slowedShare*(s.Sent+behind)
+}
+
+// measureLongProbe goes by the probe's second half. Most of it may be lost, and one slot's survivors are then too few.
+func (l *Link) measureLongProbe() (rate float64, filled bool) {
+	const sending = (longLeadIn + mesh.SlotTime) / 2
+	h, last := &l.history, l.probe.Slot
+	before := last - int64(sending/mesh.SlotTime)
+	var sent, passed float64
+	for n := before + 1; n <= last; n++ {
+		s := h.at(n)
+		sent, passed = sent+s.Sent, passed+l.loss.passed(s.Sent, s.Lost)
+	}
+	rate = passed / (sending + max(h.at(last).Queue-h.at(before).Queue, 0)).Seconds()
+	return rate, rate*sending.Seconds() < slowedShare*sent
 }
 
 // ample reports whether the link has far more capacity than uplinks leave it, so that a probe would change no plan.

@@ -82,6 +82,9 @@ func (l *Link) Take(clock time.Duration, slots []mesh.Slot) {
 			continue
 		}
 		number := min(max(s.Number, h.next), h.now)
+		if l.probe.LeadIn == longLeadIn && l.probe.covers(s.Number) { // or its first slots, which tokens let through, would count in its last
+			number = min(s.Number, h.now)
+		}
 		sum := h.at(number)
 		sum.Sent, sum.Lost = sum.Sent+s.Sent, sum.Lost+min(s.Lost, s.Sent)
 		if s.Timed && number == s.Number && len(sum.timings) < mesh.MaxRelays {

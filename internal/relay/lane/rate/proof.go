@@ -6,14 +6,13 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// A probe that nothing slowed may have spent only tokens, and a bucket is not always noticed. So where one has been,
-// such a probe can show that a link has come back, but that it has grown only by proofGain. See journal/shapers.md.
+// A probe that nothing slowed may have spent only tokens, and a bucket is not always noticed. So such a probe
+// can show that a link has come back, but that it has grown only by proofGain. See journal/shapers.md.
 const proofGain = 1.25
 
 // proof is the most that a link has lately carried for longer than tokens last.
 type proof struct {
 	flow, most float64
-	wary       bool // some link of the site has shown a bucket
 }
 
 // observe takes the bytes that passed in a span. A rest says nothing against the most.
@@ -27,11 +26,8 @@ func (p *proof) observe(passed float64, span time.Duration, busy bool) {
 
 // bound returns how much to believe of the rate of a probe that was not slowed.
 func (p *proof) bound(rate float64, hasBucket bool) float64 {
-	switch {
-	case hasBucket:
+	if hasBucket {
 		return min(rate, max(p.most, mostGain*leastPulsing))
-	case p.wary:
-		return min(rate, max(proofGain*p.most, mesh.AssumedCapacity))
 	}
-	return rate
+	return min(rate, max(proofGain*p.most, mesh.AssumedCapacity))
 }

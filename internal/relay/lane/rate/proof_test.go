@@ -10,7 +10,7 @@ import (
 func TestProbesDoNotInflateALinkWhoseBucketWentUnnoticed(t *gotest.T) {
 	f := newFluid(30e6, 50*ms, 0)
 	f.run(3*time.Second, true)
-	f.grace, f.proof.wary = 2*mesh.SlotTime, true
+	f.grace = 2 * mesh.SlotTime
 	f.rest()
 	f.rest()
 	f.wantCapacity(t, 0.35)

@@ -17,7 +17,6 @@ type Site struct {
 	joint   jointProbe
 	at      time.Duration // on the site's clock; 0 before the first decision
 	working bool
-	shaped  bool                         // one of its links has shown a bucket
 	beganAt time.Duration                // its present work
 	far     [mesh.MaxSites]time.Duration // for which each site's inbound queue has been long
 }
@@ -60,8 +59,6 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 		if l == nil {
 			continue
 		}
-		s.shaped = s.shaped || l.hasBucket()
-		l.proof.wary = s.shaped
 		l.part.allowed = rates[to] / cmp.Or(l.yield, mesh.ChunkShare)
 		l.part.queue = excused(waits[site].out, row.Uplink.Out, s.out.queued) + excused(waits[to].in, table[to].Uplink.In, s.far[to])
 		if !busy {

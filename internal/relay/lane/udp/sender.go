@@ -37,6 +37,8 @@ const (
 	controlLife = 4 * time.Second
 	// And it sends no parity unless it loses slowLoss.
 	slowLoss = 0.05
+	// throngLife is how long a lane stays thrifty after control frames have filled it.
+	throngLife = time.Second
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
@@ -75,6 +77,7 @@ type Sender struct {
 	unfed      time.Duration // when that last ended: such time is not made up for
 	woke       time.Duration // from the last stop of this machine
 	starved    bool          // that came soon after the one before
+	rationed   time.Duration // when control frames had last used up their precedence
 	lastSent   time.Duration
 	probed     time.Duration // when the last probe began
 	lastData   time.Duration
@@ -200,15 +203,18 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 // ahead returns control frames, which do not wait for the pace.
 func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
 	if wait := s.precedence.Wait(now); wait > 0 {
-		s.deadline = min(s.deadline, s.now+wait)
+		s.deadline, s.rationed = min(s.deadline, s.now+wait), s.now
 		return nil, 0
 	}
-	for s.control.Len() < maxSegments && s.pull(now, true) {
+	for s.control.Len() < maxSegments && (s.control.Len() == 0 || !s.thronged()) && s.pull(now, true) {
 	}
 	batch, size := s.batch(buf, &s.control, s.burst())
 	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Rate(s.now)*float64(time.Second)))
 	return batch, size
 }
+
+// thronged reports whether control frames alone take half of the lane, as when the jobs of many sites share one thin link.
+func (s *Sender) thronged() bool { return s.now-s.rationed < throngLife }
 
 func (s *Sender) burst() int { return min(max(s.rate.Batch(), s.mtu.size), MaxBatch) }
 
@@ -278,7 +284,7 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	if frame == nil {
 		return false
 	}
-	if bundles(frame) {
+	if s.bundles(frame) {
 		purpose := lane.PurposeOf(frame)
 		whole, other := s.bundle(now, frame)
 		s.cut(whole, purpose, true)
@@ -308,7 +314,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 		margin = s.spell.margin(s.now)
 	}
 	switch {
-	case (s.crowded || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case (s.crowded || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later

@@ -24,12 +24,12 @@ const (
 // If it took a frame that cannot join them, it returns that too.
 func (s *Sender) bundle(now time.Time, first *wire.Frame) (whole, other *wire.Frame) {
 	fits := func(bytes int) bool { return bytes <= maxBundle && s.rate.TimeFor(bytes) <= bundleTime }
-	whole, control := first, first.Class() == wire.Control
+	whole = first
 	// The source cannot be asked what comes next, but it is most often as large as the first.
 	for likely := len(first.B); fits(len(whole.B) + likely); {
-		next := s.source.Next(now, control)
+		next := s.source.Next(now, false)
 		const overhead = 5 // the mark and two lengths
-		if next == nil || !s.bundles(next) || (next.Class() == wire.Control) != control || len(whole.B)+len(next.B)+overhead > maxBundle {
+		if next == nil || !bundles(next) || len(whole.B)+len(next.B)+overhead > maxBundle {
 			return whole, next
 		}
 		if whole == first {
@@ -41,14 +41,8 @@ func (s *Sender) bundle(now time.Time, first *wire.Frame) (whole, other *wire.Fr
 	return whole, nil
 }
 
-// bundles reports whether a frame may travel in a bundle. A control frame waits for no other,
-// unless there are so many that their headers and acknowledgements would hold it up for longer.
-func (s *Sender) bundles(f *wire.Frame) bool {
-	if f.Class() == wire.Control {
-		return s.thronged()
-	}
-	return f.Has(wire.Urgent)
-}
+// bundles reports whether a frame may travel in a bundle. A control frame waits for no other.
+func bundles(f *wire.Frame) bool { return f.Has(wire.Urgent) && f.Class() != wire.Control }
 
 // appendToBundle releases the frame.
 func appendToBundle(bundle []byte, f *wire.Frame) []byte {

@@ -206,7 +206,7 @@ func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
 		s.deadline, s.rationed = min(s.deadline, s.now+wait), s.now
 		return nil, 0
 	}
-	for s.control.Len() < maxSegments && (s.control.Len() == 0 || !s.thronged()) && s.pull(now, true) {
+	for s.control.Len() < maxSegments && s.pull(now, true) {
 	}
 	batch, size := s.batch(buf, &s.control, s.burst())
 	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Rate(s.now)*float64(time.Second)))
@@ -284,7 +284,7 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	if frame == nil {
 		return false
 	}
-	if s.bundles(frame) {
+	if bundles(frame) {
 		purpose := lane.PurposeOf(frame)
 		whole, other := s.bundle(now, frame)
 		s.cut(whole, purpose, true)

@@ -310,7 +310,7 @@ func (l *Lane) charge(now time.Time, f *wire.Frame, control bool) time.Duration 
 	l.busyUntil = now.Add(wait + takes)
 	if control { // it uses the link, so chunks wait for it, but it does not wait for them
 		wait = l.ahead.Wait(now)
-		l.ahead.Spend(now, takes)
+		l.ahead.Spend(now, len(f.B), l.advice.Cap)
 	}
 	return wait
 }

@@ -209,11 +209,11 @@ func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
 	for s.control.Len() < maxSegments && s.pull(now, true) {
 	}
 	batch, size := s.batch(buf, &s.control, s.burst())
-	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Rate(s.now)*float64(time.Second)))
+	s.precedence.Spend(now, len(batch), s.rate.Rate(s.now))
 	return batch, size
 }
 
-// thronged reports whether control frames alone take half of the lane, as when the jobs of many sites share one thin link.
+// thronged reports whether control frames alone take most of the lane, as when the jobs of many sites share one thin link.
 func (s *Sender) thronged() bool { return s.now-s.rationed < throngLife }
 
 func (s *Sender) burst() int { return min(max(s.rate.Batch(), s.mtu.size), MaxBatch) }

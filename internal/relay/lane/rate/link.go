@@ -111,6 +111,7 @@ type Link struct {
 	carried   bool    // the kernel paces its lanes
 	undo      float64 // the capacity before a fall that may yet be put down to an uplink
 	undoUntil time.Duration
+	alone     time.Duration // for which it has met a longer queue than its uplinks are said to have
 
 	sightings int // see lookAtRest
 	lookedAt  time.Duration
@@ -207,7 +208,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
 	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
 	if held {
-		rate = max(l.part.allowed, min(rate, leastPulsing))
+		rate = max(l.allotted(), min(rate, leastPulsing))
 		capacity = min(capacity, rate)
 	}
 	if l.bloat.since != 0 {
@@ -276,8 +277,18 @@ func (l *Link) learn(s sample) {
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
 	// Otherwise a trickle's arrivals are no measure of the link.
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
+	// But a link that has shrunk is full at far less than its old rate, and what was known of it is then worth little.
+	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter {
+		full = full || (!wasEmpty && s.sent > 2*restShare*s.ordered)
+		if full && l.growth > s.span+3*l.jitter {
+			l.averaged = s.span
+		}
+	}
 	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
+		full = false
+	}
+	if l.awaitsSiblings(s, span, overflowed) {
 		full = false
 	}
 	if full && s.held && l.trunk.Clock > l.undoUntil {

@@ -80,6 +80,7 @@ type Sender struct {
 	rationed   time.Duration // when control frames had last used up their precedence
 	lastSent   time.Duration
 	probed     time.Duration // when the last probe began
+	shedAt     time.Duration // when shedRepairs last looked
 	lastData   time.Duration
 	lastPing   time.Duration
 	reported   time.Duration
@@ -236,6 +237,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.drained, s.unfed = false, s.now
 	}
 	burst := s.burst()
+	s.shedRepairs(now)
 	s.shed(now)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
@@ -259,6 +261,21 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		buf = s.filler(buf, shardPadding, size, sentPadding)
 	}
 	return buf, s.mtu.size
+}
+
+// shedRepairs gives back chunks that were largely lost when the link shrank. Mending them all could take seconds, in which
+// neither the table nor their hosts would know of them, while other links have room.
+func (s *Sender) shedRepairs(now time.Time) {
+	const longest, shrunk = 300 * time.Millisecond, 1.5
+	if s.rate.Capacity() < lane.Slow || s.now-s.shedAt < reportTime || s.rate.TimeFor(s.repairs.Len()*s.mtu.size) < longest {
+		return
+	}
+	s.shedAt = s.now
+	for i := range s.repairs.Len() {
+		if f := s.repairs.At(i).frame; f.capacity > shrunk*s.rate.Capacity() && 4*f.count < 3*f.data {
+			s.giveBack(now, f)
+		}
+	}
 }
 
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.

@@ -20,48 +20,61 @@ const (
 	hostRound = 2 * time.Millisecond
 	// A relay's work comes in smaller pieces. Its round is still well under what makes a checkup late.
 	relayRound = 4 * time.Millisecond
-	// Below napLoad cores there is little to gather, and a lone small operation should not wait.
-	napLoad = 0.08
+	// With less than leastWork in a round there is little to gather, and a lone small operation should not wait.
+	leastWork = 160 * time.Microsecond
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
 	nobodyRan = 3 * time.Microsecond
-	// lookTime is long enough for the scheduler to find nothing to run, and so to look at the sockets.
-	lookTime = 10 * time.Microsecond
 )
 
-// napper works in rounds while it is wanted.
-type napper struct {
-	round  time.Duration
-	wanted atomic.Bool
-	wake   drive.Signal
-}
+// haste is how much less than relayRound some work can wait. It is cleared whenever the load is read.
+var haste atomic.Int64
 
-// hurried is set by Hurry, and cleared whenever the load is read.
-var hurried atomic.Bool
-
-// Hurry stops the naps for a moment, for work that must be done on time.
-func Hurry() { hurried.Store(true) }
-
-func (n *napper) want(wanted bool) {
-	n.wanted.Store(wanted)
-	if wanted {
-		n.wake.Raise()
+// Hurry keeps rounds within slack for a moment, for work that must be done on time.
+func Hurry(slack time.Duration) {
+	for wanted, was := int64(relayRound-slack), haste.Load(); wanted > was && !haste.CompareAndSwap(was, wanted); {
+		was = haste.Load()
 	}
 }
 
+// napper works in rounds while they are worth it.
+type napper struct {
+	longest time.Duration
+	round   atomic.Int64 // 0 for none
+	wake    drive.Signal
+}
+
+// follow chooses the round, given the last period's load in cores, and reports whether there is one.
+func (n *napper) follow(load float64, procs int) bool {
+	round := min(n.longest, relayRound-time.Duration(haste.Swap(0)))
+	// A processor that naps takes no work from another that has too much (journal/rounds.md).
+	if procs > 1 || load*float64(round) < float64(leastWork) {
+		n.round.Store(0)
+		return false
+	}
+	n.round.Store(int64(round))
+	n.wake.Raise()
+	return true
+}
+
+// allowed returns the round, or less if something has come up since it was chosen that cannot wait so long.
+func (n *napper) allowed() time.Duration {
+	return min(time.Duration(n.round.Load()), relayRound-time.Duration(haste.Load()))
+}
+
 func (n *napper) run(ctx context.Context) {
+	door := newDoorbell()
+	defer door.close()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.wake:
 		}
-		for n.wanted.Load() && !hurried.Load() && ctx.Err() == nil {
+		for n.allowed() > 0 && ctx.Err() == nil {
 			began := time.Now()
-			time.Sleep(lookTime)
+			door.wait(nobodyRan)
 			yieldUntilIdle()
-			if !hurried.Load() {
-				holdProcessor(n.round - time.Since(began))
-			}
+			holdProcessor(n.allowed() - time.Since(began))
 		}
 	}
 }

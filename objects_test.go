@@ -248,6 +248,7 @@ func TestACopyStaysWithinTheOfferedFolder(t *testing.T) {
 		for path, want := range map[string]string{"in/../out/": "upwards", outer + "/out/": "offered folder", "in/link/": "link", "out": "no folder named", "in/d": "is a folder"} {
 			s.failsWith(a.Copy(s.Context(), source, "f", targets(path, "b"), CopyOptions{}), want)
 		}
+		s.failsWith(a.Copy(s.Context(), source, ".", targets("in/link", "b"), CopyOptions{}), "link is a link there")
 		for _, path := range []string{"in", "in/d/", "in/new/name"} {
 			s.succeeds(a.Copy(s.Context(), source, "f", targets(path, "b"), CopyOptions{}))
 		}

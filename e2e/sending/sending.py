@@ -3,7 +3,6 @@
     BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 chaos:40
 
 The numbers are MB, files of 15 kB, and rounds. To time eight steps, run it with alone:8, and again with beside:8.
-The scenario runs at a twentieth of its rates.
 """
 
 from __future__ import annotations
@@ -32,7 +31,6 @@ from braid.lab import Lab
 
 HERE = Path(__file__).parent
 CLIENT = [sys.executable, HERE / "sending_client.py"]
-SCALE = 20
 
 
 def tell(program: Popen[str], *words: object) -> None:
@@ -51,8 +49,8 @@ def same(a: Path, b: Path) -> bool:
 class Rig:
     """At each site, host 0 runs an agent that offers a folder, host 1 the Go client, and host 2 an agent for steps."""
 
-    def __init__(self, lab: Lab, scenario: dict[str, Any], folder: Path) -> None:
-        self.lab, self.scenario, self.folder = lab, scenario, folder
+    def __init__(self, lab: Lab, scenario: dict[str, Any], scale: int, folder: Path) -> None:
+        self.lab, self.scenario, self.scale, self.folder = lab, scenario, scale, folder
         self.origin, *self.others = lab.sites
         self.numbers = itertools.count(1)
         self.agents = {site: self.start_agent(site, 0) for site in lab.sites}
@@ -75,7 +73,7 @@ class Rig:
 
         def rate(link: dict[str, Any], after: float) -> float:
             at = (began - self.lab.ready_at + after) % self.scenario["period_s"]
-            return float(link["mbps"][bisect.bisect(link["mbps"], [at, 1e99]) - 1][1]) * 1e6 / 8 / SCALE
+            return float(link["mbps"][bisect.bisect(link["mbps"], [at, 1e99]) - 1][1]) * 1e6 / 8 / self.scale
 
         ticks = 0
         for far in (far for count in range(len(self.others)) for far in itertools.combinations(self.others, count + 1)):
@@ -143,7 +141,7 @@ class Rig:
 
     def beside(self, steps: int, copying: bool = True) -> None:
         """As a lab's first run, this and alone() take their steps at the same points of the traces."""
-        size = self.scenario["job"]["bytes"] // SCALE
+        size = self.scenario["job"]["bytes"] // self.scale
         for site in self.lab.sites:
             self.start_agent(site, 2)
         source = self.make([4 * size])
@@ -230,12 +228,13 @@ class Rig:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scenario", type=Path, default=HERE / "../../scenarios/larkspur.json")
+    parser.add_argument("--scale", type=int, default=20, help="divides its rates and its step")
     parser.add_argument("runs", nargs="+", metavar="WHAT:NUMBER")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         subprocess.check_call(["go", "build", "-o", folder, "./goclient"], cwd=HERE)
-        with Lab("--scenario", options.scenario, "--scale", SCALE, "--relays", 4, "--hosts", 3) as lab:
-            rig = Rig(lab, json.loads(options.scenario.read_text()), Path(folder))
+        with Lab("--scenario", options.scenario, "--scale", options.scale, "--relays", 4, "--hosts", 3) as lab:
+            rig = Rig(lab, json.loads(options.scenario.read_text()), options.scale, Path(folder))
             for what, number in (run.split(":") for run in options.runs):
                 getattr(rig, what)(int(number))
 

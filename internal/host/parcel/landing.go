@@ -75,9 +75,12 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest) (l *Landing
 func (l *Landing) checkKinds() error {
 	for i, e := range l.Entries {
 		name := path.Join(l.to, e.Path)
+		_, absent := l.root.Lstat(name)
 		switch info, err := l.root.Stat(name); {
-		case err != nil && i == 0:
+		case absent != nil && i == 0:
 			return nil
+		case absent == nil && err != nil && e.Mode.IsDir():
+			return fmt.Errorf("%s is a link there, which leads to no folder within the offered one", name)
 		case err != nil:
 		case info.IsDir() && !e.Mode.IsDir():
 			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", name)

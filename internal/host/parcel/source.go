@@ -58,7 +58,7 @@ func List(fsys fs.FS, top string) (*Source, error) {
 		m.Stamp = xxh3.HashStringSeed(within, m.Stamp)
 		children, err := fs.ReadDir(fsys, name)
 		for _, child := range children {
-			if err == nil && !strings.HasPrefix(child.Name(), partialPrefix) {
+			if err == nil && !(child.IsDir() && strings.HasPrefix(child.Name(), partialPrefix)) {
 				err = add(path.Join(within, child.Name()), child.Type() == fs.ModeSymlink)
 			}
 		}

@@ -43,6 +43,9 @@ func (t Table) LastUp() (up [MaxSites]SiteSet) {
 // ends; or nil if there is none. It uses only the links that up allows.
 func (t Table) Shortest(from, to Site, up func(from, to Site) bool) []Site {
 	const perHop = time.Minute // outweighs any delay
+	if from != to && int(to) < len(t) && up(from, to) {
+		return []Site{from, to}
+	}
 	var (
 		cost   [MaxSites]time.Duration
 		before [MaxSites]Site

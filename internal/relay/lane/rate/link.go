@@ -220,6 +220,8 @@ func (l *Link) Pace(width int) mesh.Pace {
 		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
+	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet
+		batch = max(batch, min(leastSample, l.capacity*noQueue.Seconds()*3/4, rate*targetQueue.Seconds()/2))
 	}
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}

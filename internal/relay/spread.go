@@ -16,7 +16,7 @@ const (
 	// Under load, rounds of gossip keep to uplinkShare of the smallest uplink, if that leaves one in every longestRound.
 	uplinkShare  = 0.01
 	longestRound = 3 * access.BusyPeriod
-	// At rest each probe's result hurries one. They are then restFrame apart for each site.
+	// At rest each probe's result hurries one. They are then restFrame apart for each site, and at least twice as far as under load.
 	restFrame = 4 * time.Millisecond
 	// A lead may be so many rounds ahead of either.
 	roundsAhead = 3
@@ -69,6 +69,10 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 	}
 	greeted, turns := s.greeted, (len(table)*len(table)-1)/(spareForwarders*spareForwarders)+1
 	s.greeted = 0
+	serving := forwarders
+	if cost >= longestRound && !full {
+		serving = 1
+	}
 	for to := range mesh.Site(len(table)) {
 		if !table[r.cfg.Site].Links[to].Up {
 			continue
@@ -76,9 +80,9 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 		s.greeted = s.greeted.With(to)
 		sent := lacks(table, to)
 		if inTurn := full && (s.turn+int(r.cfg.Site+to))%turns == 0; greeted.Has(to) && !inTurn {
-			sent = r.nearest(table, sent&s.news, to)
+			sent = r.nearest(table, sent&s.news, to, serving)
 		}
-		if full || !r.site.busy {
+		if full || (!r.site.busy && turns == 1) {
 			sent = sent.With(to) // by its own row it tells how well it is heard
 		}
 		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
@@ -89,16 +93,17 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 
 // roundTime returns the mean time to leave between rounds, given the size of a row.
 func (r *Relay) roundTime(table mesh.Table, size int) time.Duration {
-	if !r.site.busy {
-		return time.Duration(len(table)) * restFrame
-	}
 	var seconds float64
 	for i := range table {
 		if in := table[i].Uplink.In; in > 0 {
 			seconds = max(seconds, float64((len(table)-1)*size)/(uplinkShare*in))
 		}
 	}
-	return time.Duration(min(seconds*float64(time.Second), float64(longestRound)))
+	round := time.Duration(min(seconds*float64(time.Second), float64(longestRound)))
+	if !r.site.busy {
+		return max(2*round, time.Duration(len(table))*restFrame)
+	}
+	return round
 }
 
 // reportBy brings the next bulletin forward, at rest.
@@ -123,8 +128,8 @@ func hears(table mesh.Table, from, to mesh.Site) bool {
 	return table.Up(from, to) && !table[to].Unheard.Has(from)
 }
 
-// nearest returns those of the sites for which this one is among the forwarders.
-func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site) (served mesh.SiteSet) {
+// nearest returns those of the sites for which this one is among so many nearest forwarders.
+func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site, serving int) (served mesh.SiteSet) {
 	for _, from := range sites.Sites() {
 		detour := func(via mesh.Site) time.Duration {
 			if !hears(table, from, via) || !hears(table, via, to) {
@@ -138,7 +143,7 @@ func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site) (ser
 				nearer++
 			}
 		}
-		if nearer < forwarders {
+		if nearer < serving {
 			served = served.With(from)
 		}
 	}

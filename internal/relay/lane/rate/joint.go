@@ -95,6 +95,7 @@ func (s *Site) learnJointly() {
 		s.forget()
 	}
 	*j = jointProbe{offered: max(j.offered, offered)}
+	s.out.probed, s.in.probed = j.offered, j.offered
 }
 
 func (s *Site) forget() {

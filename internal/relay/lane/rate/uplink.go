@@ -20,19 +20,22 @@ const (
 	burstShare = 0.9
 	// A queue is an uplink's once leastWitnesses have met a long one for foundTime. Two independent links often do.
 	leastWitnesses = 3
+	// So many do not, so the limit is told even if their capacities add up to little more. They would take each other for tenants.
+	sureWitnesses = 8
 	// Links that carry less than leastLoad of their capacities have made no queue: they have all met tenants.
 	leastLoad = 0.05
 	foundTime = 150 * time.Millisecond
 	// A limit is forgotten once disproved times as much has passed as last met a queue, and one that no probe has agreed with sooner.
 	disproved, doubtDisproved = 1.25, 1.1
-	// So that more can pass, one that has held chunks back for unshownTime with no queue grows by as much again in each relentTime.
-	unshownTime, relentTime = 2 * time.Second, time.Second
+	// So that more can pass, one that has held chunks back for unshownTime with no queue is told as larger, and twice as large after relentTime more.
+	unshownTime, relentTime = 2 * time.Second, 3 * time.Second
 )
 
 // uplink is one direction of what a site's links share. Rates are chunk bytes a second. The zero value knows of no limit.
 type uplink struct {
 	capacity float64 // 0 if no limit is known
 	shown    float64 // the capacity when a queue last bore it out
+	probed   float64 // what the site's links have been offered together, and were not much slowed
 	doubted  bool    // no probe has agreed yet, nor have links met its queue while far from full
 	idle     bool    // and it is not needed to explain anything, so it is not told
 
@@ -58,12 +61,16 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 		if u.queued >= foundTime && u.queued <= quietTime && u.quick > u.highest/2 {
 			u.believe(max(u.highest, burstShare*u.burst))
 			u.doubted, u.idle = true, u.capacity > slowedShare*load.Capacity
+			if load.Witnesses >= sureWitnesses { // what has arrived is too little, since an overflow delays nearly every frame
+				u.believe(max(u.capacity, min(u.probed, load.Capacity)*burstShare))
+				u.doubted = false
+			}
 		}
 	// The site has given way by half and the queue stays, so it is other tenants'. Each link is left to claim its share.
 	case u.queued > quietTime && u.capacity < mesh.DefaultShare*u.highest:
 		u.believe(0)
 	// As a step ends, news of its queue outlasts its traffic.
-	case load.Queue > targetQueue && u.quick > u.capacity/2, u.queued > 2*foundTime && u.quick > restShare*u.capacity:
+	case max(load.Queue, load.Met) > targetQueue && u.quick > u.capacity/2, u.queued > 2*foundTime && u.quick > restShare*u.capacity:
 		u.believe(u.capacity + (u.quick-u.capacity)*weight(elapsed, followMemory))
 		u.doubted = u.doubted && load.Capacity < checkGain*u.capacity
 	case u.steady > disproved*u.shown, u.doubted && u.steady > doubtDisproved*u.shown:
@@ -73,17 +80,17 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 	}
 }
 
-// relent raises a limit that no queue bears out. Links that are idle keep a part of it, so the others alone would never exceed it.
+// relent overstates a limit that no queue bears out. Links that are idle keep a part of it, so the others alone would never exceed it.
 func (u *uplink) relent(holds bool, queue, elapsed time.Duration) {
 	switch {
 	case queue > noQueue || u.capacity == 0:
 		u.unshown = 0
-	case holds && u.unshown < unshownTime:
-		u.unshown += elapsed
-	case holds && u.capacity > mostGain*u.shown:
+	case !holds:
+		u.unshown = min(u.unshown, max(u.unshown-4*elapsed, unshownTime))
+	case u.unshown > unshownTime+relentTime:
 		u.believe(0)
-	case holds:
-		u.capacity *= 1 + float64(elapsed)/float64(relentTime)
+	default:
+		u.unshown += elapsed
 	}
 }
 
@@ -97,10 +104,11 @@ func lasted(before, elapsed time.Duration, load mesh.Load, known float64) time.D
 
 // within returns the capacity, or what the cluster file states if that is less; 0 if neither is known.
 func (u *uplink) within(stated float64) float64 {
-	if u.capacity == 0 || (u.doubted && u.idle) || (stated > 0 && stated < u.capacity) {
+	told := u.capacity * (1 + float64(max(u.unshown-unshownTime, 0))/float64(relentTime))
+	if told == 0 || (u.doubted && u.idle) || (stated > 0 && stated < told) {
 		return stated
 	}
-	return u.capacity
+	return told
 }
 
 // resume starts from what the table says, unless that only repeats the cluster file.

@@ -37,6 +37,8 @@ const (
 	controlLife = 4 * time.Second
 	// And it sends no parity unless it loses slowLoss.
 	slowLoss = 0.05
+	// No lane gives gossip parity unless it loses gossipLoss.
+	gossipLoss = 0.02
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
@@ -326,6 +328,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	}
 	switch {
 	case (s.crowded || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case f.control && frame.Kind() == wire.KindGossip && s.rate.Loss() < gossipLoss: // the next replaces it
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later

@@ -24,18 +24,21 @@ const (
 type jointProbe struct {
 	results   []*jointResult // of the present one
 	offered   float64        // the most that has not been slowed
+	botched   int            // those in a row that showed nothing because too little was sent
 	witnesses int            // the links that were all slowed in the last
 }
 
 // probeJointly learns from a joint probe that has ended, and if it may, orders one that is due.
 func (s *Site) probeJointly(row *mesh.Row, all []*Link, may bool) {
 	j := &s.joint
-	links, sum := make([]*Link, 0, mesh.MaxSites), 0.0
+	links, sum, unready := make([]*Link, 0, mesh.MaxSites), 0.0, 0
 	for to, l := range all {
 		switch {
 		case l == nil || !row.Links[to].Up || l.carried:
-		case l.Probing():
+		case l.Probing() && l.probe.joint != nil:
 			return
+		case l.Probing():
+			unready++
 		case !l.pulsing() && l.sightings == 0 && l.capacity*mesh.SlotTime.Seconds() >= leastProbe:
 			links, sum = append(links, l), sum+l.capacity*l.yield
 		}
@@ -43,6 +46,8 @@ func (s *Site) probeJointly(row *mesh.Row, all []*Link, may bool) {
 	if len(j.results) > 0 {
 		s.learnJointly()
 	}
+	// Of many links some are always late, and the first step does not wait for them.
+	may = may && (unready == 0 || (s.out.capacity == 0 && len(links) >= max(sureWitnesses, 3*unready)))
 	if may && len(links) < j.witnesses && s.out.capacity > 0 { // tenants slow a probe too, and some have come to light
 		s.out.doubted, j.witnesses = true, 0
 		if len(links) < 2 {
@@ -68,27 +73,37 @@ func (s *Site) probeJointly(row *mesh.Row, all []*Link, may bool) {
 
 // jointResult is what became of one link's part, in chunk bytes a second.
 type jointResult struct {
-	offered, arrived float64
-	slowed           bool
+	offered, sent, arrived float64
+	slowed                 bool
 }
 
 func (s *Site) learnJointly() {
 	j := &s.joint
-	var offered, arrived, unslowed float64
+	var offered, sent, arrived, unslowed float64
+	silent := 0
 	for _, r := range j.results {
-		offered, arrived = offered+r.offered, arrived+r.arrived
+		offered, sent, arrived = offered+r.offered, sent+r.sent, arrived+r.arrived
+		if r.sent == 0 {
+			silent++
+		}
 		if !r.slowed {
-			unslowed += r.offered
+			unslowed += r.sent
 		}
 	}
 	first := s.out.capacity == 0
-	if unslowed < unslowedShare*offered {
+	// A busy machine sends less than it is told to, and some lanes' parts before or after the rest.
+	most := len(j.results) >= sureWitnesses && unslowed < 3*unslowedShare*sent && checkGain*arrived < sent
+	if (unslowed < unslowedShare*sent && silent < len(j.results)/4+1) || most {
 		s.out.believe(max(s.out.capacity, arrived))
 		if s.in.capacity == 0 || !s.in.doubted { // most are the same both ways, and work soon shows if this one is not
 			s.in.believe(max(s.in.capacity, arrived))
 			s.in.doubted = false
 		}
 		s.out.doubted, *j = first, jointProbe{witnesses: len(j.results)}
+		return
+	}
+	if sent < fedShare*offered && j.botched < mostFailures {
+		j.results, j.botched = nil, j.botched+1
 		return
 	}
 	if !first {

@@ -217,7 +217,8 @@ func (l *Link) Pace(width int) mesh.Pace {
 	batch := rate * batchTime.Seconds()
 	switch {
 	case l.Probing():
-		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
+		probing := max(rate, l.probe.Rate)
+		batch = max(probing*shortBatch.Seconds(), min(leastSample/2, probing*batchTime.Seconds()*3/4)) // a thousand links may probe at once
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
 	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet

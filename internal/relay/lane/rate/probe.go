@@ -190,7 +190,8 @@ func (l *Link) learnProbe(s *slot) {
 	l.sample = sample{}
 	rate, filled := l.measureProbe(s)
 	if p.joint != nil {
-		p.joint.arrived, p.joint.slowed = rate*l.yield, filled
+		p.joint.sent = min(s.Sent/p.Length.Seconds()*l.yield, p.joint.offered)
+		p.joint.arrived, p.joint.slowed = rate*l.yield, filled || s.Lost > s.Sent/2
 		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
 		return
 	}

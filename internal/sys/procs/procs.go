@@ -47,7 +47,7 @@ func TuneHost(ctx context.Context) {
 func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound, keepFor) }
 
 func followInRounds(ctx context.Context, round time.Duration, keepFor int) {
-	naps := &napper{round: round, wake: drive.NewSignal()}
+	naps := &napper{longest: round, wake: drive.NewSignal()}
 	defer drive.Go(ctx, naps.run)()
 	follow(ctx, naps, keepFor)
 }
@@ -77,9 +77,7 @@ func follow(ctx context.Context, naps *napper, keepFor int) {
 		if g.procs != was {
 			runtime.GOMAXPROCS(g.procs)
 		}
-		calm := !hurried.Swap(false)
-		naps.want(calm && g.procs == 1 && load > napLoad)
-		if load < idleLoad && g.procs == 1 {
+		if napping := naps.follow(load, g.procs); load < idleLoad && g.procs == 1 && !napping {
 			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
 		} else {
 			timer.Reset(period)

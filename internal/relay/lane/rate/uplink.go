@@ -27,8 +27,9 @@ const (
 	foundTime = 150 * time.Millisecond
 	// A limit is forgotten once disproved times as much has passed as last met a queue, and one that no probe has agreed with sooner.
 	disproved, doubtDisproved = 1.25, 1.1
-	// So that more can pass, one that has held chunks back for unshownTime with no queue is told as larger, and twice as large after relentTime more.
-	unshownTime, relentTime = 2 * time.Second, 3 * time.Second
+	// So that more can pass, one that has held chunks back for unshownTime with no queue is told as larger.
+	// Over relentTime that grows to half as much again, and then it is forgotten.
+	unshownTime, relentTime = 2 * time.Second, 1500 * time.Millisecond
 )
 
 // uplink is one direction of what a site's links share. Rates are chunk bytes a second. The zero value knows of no limit.
@@ -104,7 +105,7 @@ func lasted(before, elapsed time.Duration, load mesh.Load, known float64) time.D
 
 // within returns the capacity, or what the cluster file states if that is less; 0 if neither is known.
 func (u *uplink) within(stated float64) float64 {
-	told := u.capacity * (1 + float64(max(u.unshown-unshownTime, 0))/float64(relentTime))
+	told := u.capacity * (1 + float64(max(u.unshown-unshownTime, 0))/float64(2*relentTime))
 	if told == 0 || (u.doubted && u.idle) || (stated > 0 && stated < told) {
 		return stated
 	}

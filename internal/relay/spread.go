@@ -135,7 +135,9 @@ func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site, serv
 			if !hears(table, from, via) || !hears(table, via, to) {
 				return mesh.NeverHeard
 			}
-			return table[from].Links[via].RTT + table[via].Links[to].RTT + time.Duration(via) // no two are equal
+			// Near equals take different rows. A lane drops gossip beyond its share, and two would carry them all.
+			handicap := time.Duration((int(via)+int(from))%len(table)) * time.Millisecond / 2
+			return table[from].Links[via].RTT + table[via].Links[to].RTT + handicap + time.Duration(via) // no two are equal
 		}
 		own, nearer := detour(r.cfg.Site), 0
 		for via := range mesh.Site(len(table)) {

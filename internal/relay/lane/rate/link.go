@@ -222,7 +222,10 @@ func (l *Link) Pace(width int) mesh.Pace {
 	switch {
 	case l.Probing():
 		probing := max(rate, l.probe.Rate)
-		batch = max(probing*shortBatch.Seconds(), min(leastSample/2, probing*batchTime.Seconds()*3/4)) // a thousand links may probe at once
+		batch = probing * shortBatch.Seconds()
+		if l.part.many {
+			batch = max(batch, min(leastSample/2, probing*batchTime.Seconds()*3/4))
+		}
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
 	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet

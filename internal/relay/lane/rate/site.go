@@ -26,6 +26,7 @@ type part struct {
 	allowed float64       // 0 if they are no limit
 	even    float64       // what it would have of them if all links had like work
 	queue   time.Duration // theirs, which its packets meet too
+	many    bool          // so many links share them that probes of single packets would use up a machine
 	pressed bool          // one of them is so loaded that it may have a queue of which the table has yet to tell
 }
 
@@ -69,6 +70,7 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 		l.part.allowed = rates[to] / cmp.Or(l.yield, mesh.ChunkShare)
 		l.part.queue = excused(waits[site].out, row.Uplink.Out, s.out.queued) + excused(waits[to].in, table[to].Uplink.In, s.far[to])
 		l.part.pressed = busy && (pressed.Has(mesh.Site(to)) || presses(s.out.quick, row.Uplink.Out) || (l.part.allowed > 0 && l.part.allowed < l.capacity))
+		l.part.many = len(links) > sureWitnesses
 		if !busy {
 			l.part.even = restUse * l.part.allowed
 		}

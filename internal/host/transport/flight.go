@@ -35,7 +35,7 @@ type flight struct {
 func (f *flight) timeout() time.Duration {
 	timeout := f.path.timeout(f.message.Class, f.message.size)
 	if f.paced {
-		timeout += f.path.paces[f.message.Class].allowance()
+		timeout += wire.Patience
 	}
 	return timeout
 }

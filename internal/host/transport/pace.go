@@ -26,13 +26,12 @@ type pace struct {
 	rate    float64 // bytes a second, or 0
 	changed time.Time
 	cut     time.Time
-	sent    time.Time     // the last chunk
-	size    int           // of that
-	wait    time.Duration // of the last that arrived, at third sites
+	sent    time.Time // the last chunk
+	size    int       // of that
 }
 
 func (p *pace) allows(now time.Time) bool {
-	return p.rate == 0 || now.Sub(p.sent) >= seconds(float64(p.size+stateOverhead)/p.rate)
+	return p.rate == 0 || now.Sub(p.sent) >= seconds(float64(p.size+controlAhead)/p.rate)
 }
 
 // spend notes a chunk, and reports whether it is paced.
@@ -40,9 +39,6 @@ func (p *pace) spend(now time.Time, size int) bool {
 	p.sent, p.size = now, size
 	return p.rate > 0
 }
-
-// allowance returns how much longer a paced chunk may go unacknowledged. It is no more than need be, since acknowledgements get lost too.
-func (p *pace) allowance() time.Duration { return min(pacedWait+2*p.wait, wire.Patience) }
 
 // slow begins the pace of a flight's class, or halves it, once for each round trip's worth of bad news.
 func (p *path) slow(now time.Time, f *flight) {
@@ -60,12 +56,8 @@ func (p *path) slow(now time.Time, f *flight) {
 
 // adjustPace learns from a paced flight that queued for wait at third sites.
 func (p *path) adjustPace(now time.Time, f *flight, wait time.Duration) {
-	pace := &p.paces[f.message.Class]
-	if !f.paced || pace.rate == 0 {
-		return
-	}
-	pace.wait = wait
-	switch {
+	switch pace := &p.paces[f.message.Class]; {
+	case !f.paced || pace.rate == 0:
 	case wait < transitWait:
 		pace.rate = 0
 	case wait > pacedWait:

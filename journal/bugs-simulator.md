@@ -83,6 +83,9 @@ used up the lane's share. Control frames now get only a chunk's parity once they
   by who voted.
 - A job of one host commits in no time, and did so without end when woken before its target was set.
 
+In succession seed 5020960 the judge took the founding that it saw last for the later one. A founder was cut off with its relay's last answer on the way, and its spare ended that run and founded another.
+The answer came 4 s later, so the founder entered the earlier run, and was told in the same instant that it had lost. The judge now excuses a replaced process that started before the other founding, and fails on any commit in its run.
+
 ## Three seeds that pass only by luck
 
 They failed on 79366a2, among thousands beyond those that CI runs. They pass now, but no fix was aimed at them.

@@ -221,9 +221,15 @@ func (l *Link) Pace(width int) mesh.Pace {
 	batch := rate * batchTime.Seconds()
 	switch {
 	case l.Probing():
-		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
+		probing := max(rate, l.probe.Rate)
+		batch = probing * shortBatch.Seconds()
+		if l.part.many {
+			batch = max(batch, min(leastSample/2, probing*batchTime.Seconds()*3/4))
+		}
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
+	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet
+		batch = max(batch, min(leastSample, l.capacity*noQueue.Seconds()*3/4, rate*targetQueue.Seconds()/2))
 	}
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}

@@ -112,6 +112,16 @@ func (w *watched) Close() error {
 	return nil
 }
 
+type counted struct {
+	memory
+	written atomic.Int64
+}
+
+func (c *counted) WriteAt(p []byte, offset int64) (int, error) {
+	c.written.Add(int64(len(p)))
+	return c.memory.WriteAt(p, offset)
+}
+
 func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		a, b := s.bootForObjects(0), s.bootForObjects(1)
@@ -121,13 +131,16 @@ func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing
 			time.AfterFunc(3*objectPatience, func() { s.split() })
 		}}
 		s.succeeds(a.PublishFrom("weights", 40, data, data.Size()))
-		got, tries := make(memory, data.Size()), 0
+		got, tries := &counted{memory: make(memory, data.Size())}, 0
 		_, err := from.NextInto(s.Context(), func(int64) (Storage, error) {
 			tries++
 			return got, nil
 		})
-		if err != nil || tries != 1 || !bytes.Equal(got, versionOf(40)) {
+		if err != nil || tries != 1 || !bytes.Equal(got.memory, versionOf(40)) {
 			s.Errorf("it began %d times, and ended with %v", tries, err)
+		}
+		if got.written.Load() != data.Size() || data.read.Load() >= 2*data.Size() {
+			s.Errorf("for %d bytes, %d were read and %d written", data.Size(), data.read.Load(), got.written.Load())
 		}
 		a.Withdraw("weights")
 		s.until("the data is let go", data.closed.Load)

@@ -102,7 +102,7 @@ func (s *Service) prepare(to mesh.Host, m message) transport.Message {
 	case m.kind != kindPiece:
 		out.Mode, out.Priority = transport.Direct, -1
 	case m.manner&direct != 0:
-		out.Mode, out.Urgent = transport.Direct, m.manner&last != 0
+		out.Mode, out.Everywhere, out.Urgent = transport.Direct, true, m.manner&last != 0
 	}
 	return out
 }

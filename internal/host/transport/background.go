@@ -52,7 +52,11 @@ func (t *Transport) chooseBackground(now time.Time, r *route, q *queue) way {
 	}
 	m := q.messages[0]
 	y := &r.yield
-	if rate := t.Access.Table.BackgroundRate(r.shortest.sites, float64(t.Backlog(r.to, true))); !math.IsInf(rate, 1) {
+	rate := t.Access.Table.BackgroundRate(r.shortest.sites, float64(t.Backlog(r.to, true)))
+	if m.Everywhere {
+		rate = min(rate, t.Access.Table.RateBesideSteps(r.shortest.sites)) / 2
+	}
+	if !math.IsInf(rate, 1) {
 		y.rate, y.until = rate, now.Add(yieldTime)
 	}
 	due := now

@@ -76,6 +76,8 @@ type Message struct {
 	Lasting bool
 	// Background makes a bulk message give way to all others: see background.go.
 	Background bool
+	// Everywhere is for background traffic that uses all links at once. It takes half the share, and gives way to a step on every link.
+	Everywhere bool
 
 	done      bool
 	sent      bool

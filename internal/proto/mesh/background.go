@@ -71,3 +71,21 @@ func (t Table) BackgroundRate(path []Site, backlog float64) float64 {
 	}
 	return rate
 }
+
+// RateBesideSteps returns the background's share of a path while a job at both its ends is in a step, whose next trees may take it. Otherwise it is infinite.
+func (t Table) RateBesideSteps(path []Site) float64 {
+	var outstanding uint64
+	for i := range t {
+		for _, job := range t[i].Work.Jobs {
+			if t[i].Age < RowLife && job.Sites.Has(path[0]) && job.Sites.Has(path[len(path)-1]) {
+				outstanding += job.Outstanding
+			}
+		}
+	}
+	rate := math.Inf(1)
+	for i := 1; i < len(path); i++ {
+		link := bottleneck{capacity: t[path[i-1]].Links[path[i]].CapacityOrAssumed(), foreground: float64(outstanding)}
+		rate = min(rate, link.allows(1))
+	}
+	return rate
+}

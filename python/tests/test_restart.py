@@ -65,6 +65,7 @@ def test_every_bit_of_the_weights_is_read(kind, dtype):
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float64])
 def test_changes_that_cancel_in_a_sum_are_seen_in_a_large_weight(dtype):
     original = torch.randn(5001, generator=torch.Generator().manual_seed(0)).to(dtype)
+    original[11:21] = 0
     weight = original.clone()[1:].requires_grad_()  # as a shard may be, it is not aligned
     weights = Weights([weight])
     for chosen in [3, 7], [0, 4], [3, 2051], [4998, 4999], list(range(4096)):
@@ -72,6 +73,10 @@ def test_changes_that_cancel_in_a_sum_are_seen_in_a_large_weight(dtype):
             weight.data[chosen] = change(weight.data[chosen])
             assert weights.differ()
             weight.data.copy_(original[1:])
+    for pair in itertools.combinations(range(10, 20), 2):
+        weight.data[list(pair)] = 2  # which differs from 0 in one high bit
+        assert weights.differ()
+        weight.data[list(pair)] = 0
     memory = weight.data.view(torch.uint8)
     for byte in range(0, len(memory), 7):
         memory[byte] ^= 1 << byte // 8 % 8

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 import numpy as np
 import torch
 
-from ..._arrays import Bytes
 from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
 from .._data._collectives import flatten
@@ -18,19 +17,6 @@ from ._spoilt import local
 
 Tensor = torch.Tensor
 
-_MULTIPLIERS = np.frombuffer(np.random.default_rng(0).bytes(4096), np.int64) | 1  # odd, so one word's change shows
-
-
-def _checksum_on_cpu(data: Bytes) -> int:
-    """Three times as fast as a CRC of all the bytes. Two changes of sign may cancel in a row's sum, so signs count apart."""
-    whole = len(data) - len(data) % _MULTIPLIERS.nbytes
-    checksum = zlib.crc32(data[whole:].data)
-    if whole:
-        rows = data[:whole].view(np.int64).reshape(-1, len(_MULTIPLIERS))
-        for summary in np.einsum("ij,j", rows, _MULTIPLIERS), np.packbits(rows < 0):
-            checksum = zlib.crc32(summary.data, checksum)
-    return checksum
-
 
 def _checksums(shard: Tensor) -> Tensor | np.int64:
     dense = shard.to_dense()
@@ -39,8 +25,8 @@ def _checksums(shard: Tensor) -> Tensor | np.int64:
     flat = flatten([dense])
     if not flat.numel():
         return flat
-    if flat.is_cpu and type(flat) is Tensor:
-        return np.int64(_checksum_on_cpu(raw(flat).numpy()))
+    if flat.is_cpu and type(flat) is Tensor:  # six times as fast there
+        return np.int64(zlib.crc32(raw(flat).numpy().data))
     return word_sums(flat)
 
 

@@ -1,10 +1,6 @@
 package commit
 
-import (
-	"time"
-
-	"github.com/braid-net/braid/internal/proto/mesh"
-)
+import "time"
 
 const (
 	// chaseTime is how long a site's replaying is timed for: several round trips, so that the first result can come.
@@ -57,7 +53,7 @@ func (c *chase) needsPause(now time.Time) bool {
 // wait while it computes. So if it first draws level amid a sum, it replays that step too, and enters early in the next.
 func (d *delegate) yields() bool {
 	e, c, a := d.host, &d.chase, d.assembly()
-	summing := a.summingWithout(a.self)
+	summing := d.othersSum(a)
 	if !summing {
 		d.summingAt = time.Time{}
 	}
@@ -72,10 +68,12 @@ func (d *delegate) yields() bool {
 	return summing && c.yieldsTo == e.record.round
 }
 
-// summingWithout reports whether every member is in the open step, and that can commit without a site.
-func (a *assembly) summingWithout(site mesh.Site) bool {
+// othersSum reports whether every member is in the open step, and that can commit without this site.
+// Only a job that minds lateness tells a caller that still computes from one that waits.
+func (d *delegate) othersSum(a *assembly) bool {
+	untold := d.host.cfg.Grace == 0 && !d.host.cfg.ExcludeLate
 	in := a.where(func(m attendee) bool {
-		return a.isFit(m) && m.stepState.opened && m.stage != unopened && m.stage != absent
+		return a.isFit(m) && (m.stage == waiting || m.stage == finished || (untold && m.stage == working))
 	})
-	return in == a.all && in.Len() >= a.minSites && !a.roots().Has(site)
+	return in == a.all && in.Len() >= a.minSites && !a.roots().Has(a.self)
 }

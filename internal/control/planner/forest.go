@@ -30,6 +30,8 @@ const (
 	hopChunks        = 4
 	// slowestHop bounds that, since on very slow links it is the rate that makes a step long.
 	slowestHop = 0.25
+	// A site is a root only for what it has beyond leafRoom times the rate. With less it is among the last to finish.
+	leafRoom = 1.25
 )
 
 // crossing returns the seconds that a chunk takes over an edge.
@@ -79,7 +81,7 @@ func (g *jobGraph) spare() []float64 {
 	}
 	rate := min(total/float64(2*n-2), slices.Min(room))
 	for v := range room {
-		room[v] = max(room[v]-rate, rate*1e-6)
+		room[v] = max(room[v]-leafRoom*rate, rate*1e-6)
 	}
 	return room
 }
@@ -111,6 +113,7 @@ type tender struct {
 	each   []float64 // the time that one tree's edge adds
 	edges  []float64 // how many use it
 	price  []float64 // of one more
+	steady float64   // the time that the forest took at the start, with nothing queued
 }
 
 // tend evens out when the rows finish bytes of work, after the seconds that are queued on each; queued may be nil.
@@ -159,8 +162,10 @@ func newTender(g *jobGraph, trees []pairing, queued []float64, bytes float64) *t
 		t.each[row] = bytes / float64(len(trees)) / (capacity * lim.unit)
 		if t.edges[row] > 0 {
 			last = max(last, t.queued[row]+t.edges[row]*t.each[row])
+			t.steady = max(t.steady, t.edges[row]*t.each[row])
 		}
 	}
+	t.steady /= last
 	for row := range rows {
 		t.queued[row] /= last
 		t.each[row] /= last
@@ -179,6 +184,10 @@ func (t *tender) add(row int, edges float64) {
 func (t *tender) priceOf(row int, edges float64) float64 {
 	const least, most = 1e-4, 1e4 // so that a price is neither 0 nor infinite
 	price := min(max(t.queued[row]+edges*t.each[row], least), most)
+	// A leaf's sums leave long before its results come, so its uplink seems to have time to spare. But it has none over the whole step.
+	if row >= t.graph.limits.links {
+		price = max(price, min(edges*t.each[row]/t.steady, most))
+	}
 	for range steepness {
 		price *= price
 	}

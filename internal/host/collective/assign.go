@@ -143,20 +143,6 @@ func (o *Op) deferral(now time.Time, sl *slice) time.Duration {
 	return time.Duration(min(ahead, 1e6) * float64(time.Second)).Truncate(stage)
 }
 
-// atTail reports whether a lost packet's round trip would now delay the step: what is
-// left is no more than the last window, and the time that it takes to cross its trees.
-func (s *Step) atTail() bool {
-	_, latency := s.job.scheduler.Pace(s.job.now)
-	return s.endsWithin(3*latency + lookahead)
-}
-
-// endsWithin reports whether the links can bring this host's missing results in that time.
-func (s *Step) endsWithin(span time.Duration) bool {
-	j := s.job
-	rate, _ := j.scheduler.Pace(j.now)
-	return float64(j.travelling(s.missing)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
-}
-
 // assign chooses the trees of the slices whose turns are before upTo, and tells every member.
 func (o *Op) assign(now time.Time, upTo int) {
 	choose, how := o.treesFor(now)

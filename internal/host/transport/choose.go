@@ -60,11 +60,15 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 			return p, relay
 		}
 	}
-	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct {
+	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct || (m.Mode == Edge && now.Before(t.surgeUntil)) {
 		return r.shortest, relay
 	}
 	return t.chooseDetour(now, r, q)
 }
+
+// Surge says that all links are about to be full, which the table will not show until then. Every
+// detour would look idle, and the chunks that took them would use two links for one.
+func (t *Transport) Surge(until time.Time) { t.surgeUntil = until }
 
 // chooseInHaste chooses for a message that is hurried.
 func (t *Transport) chooseInHaste(r *route, m *Message) (*path, *access.Relay) {
@@ -168,9 +172,10 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin
 	}
-	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	latest := r.shortest.delay - r.shortest.held + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	choosy := q.messages[0].Mode == Edge && !r.shortest.jammed()
 	for _, p := range r.detours {
-		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest {
+		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && (!choosy || t.hasSpare(now, p.sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

@@ -28,7 +28,7 @@ func TestAllotmentsFitBothEndsAndWasteNeither(t *gotest.T) {
 		}
 		rates, sums := make([][mesh.MaxSites]float64, n), make([]mesh.Uplink, n)
 		for from := range table {
-			rates[from] = allot(table, mesh.Site(from), waits)
+			rates[from], _ = allot(table, mesh.Site(from), waits)
 			for to, l := range table[from].Links {
 				if rate := &rates[from][to]; l.Up && (*rate == 0 || *rate > l.Capacity) {
 					*rate = l.Capacity
@@ -57,7 +57,8 @@ func TestAnyUplinkThatARowCanHoldGivesRates(t *gotest.T) {
 			table[from].Age, table[from].Uplink = 0, mesh.Uplink{Out: limit, In: limit}
 			table[from].Links[1-from], table[from].Work.To[1-from].Tree = mesh.Link{Up: true}, math.MaxInt64
 		}
-		if rate := allot(table, 0, make([]queues, 2))[1]; !(rate >= 0) || math.IsInf(rate, 0) {
+		rates, _ := allot(table, 0, make([]queues, 2))
+		if rate := rates[1]; !(rate >= 0) || math.IsInf(rate, 0) {
 			t.Errorf("a limit of %g gives %v", limit, rate)
 		}
 	}
@@ -89,6 +90,33 @@ func TestTenantsOnEveryLinkOfAnIdleSiteAreNoUplink(t *gotest.T) {
 		u.observe(mesh.Load{Rate: 2e3, Capacity: 3e6, Witnesses: 5, Queue: 50 * time.Millisecond}, 500*time.Millisecond)
 		if limit := u.within(0); limit != 0 {
 			t.Fatalf("the site is held to the %.0f of its own gossip", limit)
+		}
+	}
+}
+
+// One stream never sends more than the limit, since the idle links keep a part of it.
+func TestALimitThatAFaultLeftDoesNotHoldALoneStream(t *gotest.T) {
+	const sites, tick, capacity = 16, 40 * time.Millisecond, 50e6
+	for _, limit := range []mesh.Uplink{{Out: 1e6}, {In: 1e6}} {
+		table, from, to := mesh.NewTable(sites), mesh.Site(0), mesh.Site(1)
+		if limit.In > 0 {
+			from, to = to, from
+		}
+		for i := range table {
+			table[i].Age = 0
+			for far := range table[i].Links {
+				table[i].Links[far] = mesh.Link{Up: far != i, Capacity: capacity}
+			}
+		}
+		table[0].Uplink, table[from].Work.To[to].Stream, table[from].Links[to].Wait = limit, 1<<20, tick
+		var s Site
+		for clock := time.Hour; table[0].Uplink != (mesh.Uplink{}); clock += tick {
+			if clock > time.Hour+4*time.Second {
+				t.Fatalf("%.0f is still %.0f, though no queue has borne it out", limit, table[0].Uplink)
+			}
+			rates, _ := allot(table, from, make([]queues, sites))
+			table[from].Links[to].Rate = rates[to]
+			s.Share(clock, table, 0, mesh.Uplink{}, make([]*Link, sites))
 		}
 	}
 }

@@ -111,11 +111,13 @@ type Link struct {
 	carried   bool    // the kernel paces its lanes
 	undo      float64 // the capacity before a fall that may yet be put down to an uplink
 	undoUntil time.Duration
+	alone     time.Duration // for which it has met a longer queue than its uplinks are said to have
 
 	sightings int // see lookAtRest
 	lookedAt  time.Duration
 	mustered  int // see Muster
 
+	proof proof
 	loss  loss
 	flood flood
 	bloat bloat
@@ -129,7 +131,7 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	l := &Link{capacity: mesh.AssumedCapacity, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
-		l.peak = l.capacity
+		l.peak, l.proof.most = l.capacity, l.capacity
 		l.become(own)
 	}
 	if known.Shared() {
@@ -150,6 +152,9 @@ func (l *Link) Muster(lanes int) {
 
 // become changes the mode.
 func (l *Link) become(next mode) {
+	if l.mode == starting {
+		l.proof.most = l.capacity
+	}
 	switch {
 	case next == starting:
 		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
@@ -207,7 +212,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
 	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
 	if held {
-		rate = max(l.part.allowed, min(rate, leastPulsing))
+		rate = max(l.allotted(), min(rate, leastPulsing))
 		capacity = min(capacity, rate)
 	}
 	if l.bloat.since != 0 {
@@ -276,8 +281,18 @@ func (l *Link) learn(s sample) {
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
 	// Otherwise a trickle's arrivals are no measure of the link.
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
+	// But a link that has shrunk is full at far less than its old rate, and what was known of it is then worth little.
+	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter {
+		full = full || (!wasEmpty && s.sent > 2*restShare*s.ordered)
+		if full && l.growth > s.span+3*l.jitter {
+			l.averaged = s.span
+		}
+	}
 	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
+		full = false
+	}
+	if l.awaitsSiblings(s, span, overflowed) {
 		full = false
 	}
 	if full && s.held && l.trunk.Clock > l.undoUntil {
@@ -301,6 +316,7 @@ func (l *Link) learn(s sample) {
 	if l.trunk.Busy { // a rest says nothing against it
 		l.peak *= 1 - weight(s.span, longMemory)
 	}
+	l.proof.observe(l.loss.passed(s.sent, s.lost), s.span, l.trunk.Busy)
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
@@ -401,6 +417,7 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	case most >= mesh.SlotTime:
 		// A probe or a pulse that a bucket lets through shows nothing, and any more that probes have found was tokens.
 		l.peak, l.whole, l.bucketUntil = l.capacity, l.capacity, l.trunk.Clock+longMemory
+		l.proof.most = min(l.proof.most, l.capacity)
 	}
 }
 

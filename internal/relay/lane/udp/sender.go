@@ -37,6 +37,8 @@ const (
 	controlLife = 4 * time.Second
 	// And it sends no parity unless it loses slowLoss.
 	slowLoss = 0.05
+	// throngLife is how long a lane stays thrifty after control frames have filled it.
+	throngLife = time.Second
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
@@ -75,8 +77,10 @@ type Sender struct {
 	unfed      time.Duration // when that last ended: such time is not made up for
 	woke       time.Duration // from the last stop of this machine
 	starved    bool          // that came soon after the one before
+	rationed   time.Duration // when control frames had last used up their precedence
 	lastSent   time.Duration
 	probed     time.Duration // when the last probe began
+	shedAt     time.Duration // when shedRepairs last looked
 	lastData   time.Duration
 	lastPing   time.Duration
 	reported   time.Duration
@@ -200,15 +204,18 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 // ahead returns control frames, which do not wait for the pace.
 func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
 	if wait := s.precedence.Wait(now); wait > 0 {
-		s.deadline = min(s.deadline, s.now+wait)
+		s.deadline, s.rationed = min(s.deadline, s.now+wait), s.now
 		return nil, 0
 	}
 	for s.control.Len() < maxSegments && s.pull(now, true) {
 	}
 	batch, size := s.batch(buf, &s.control, s.burst())
-	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Rate(s.now)*float64(time.Second)))
+	s.precedence.Spend(now, len(batch), s.rate.Rate(s.now))
 	return batch, size
 }
+
+// thronged reports whether control frames alone take most of the lane, as when the jobs of many sites share one thin link.
+func (s *Sender) thronged() bool { return s.now-s.rationed < throngLife }
 
 func (s *Sender) burst() int { return min(max(s.rate.Batch(), s.mtu.size), MaxBatch) }
 
@@ -230,6 +237,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.drained, s.unfed = false, s.now
 	}
 	burst := s.burst()
+	s.shedRepairs(now)
 	s.shed(now)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
@@ -253,6 +261,21 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		buf = s.filler(buf, shardPadding, size, sentPadding)
 	}
 	return buf, s.mtu.size
+}
+
+// shedRepairs gives back chunks that were largely lost when the link shrank. Mending them all could take seconds, in which
+// neither the table nor their hosts would know of them, while other links have room.
+func (s *Sender) shedRepairs(now time.Time) {
+	const longest, shrunk = 300 * time.Millisecond, 1.5
+	if s.rate.Capacity() < lane.Slow || s.now-s.shedAt < reportTime || s.rate.TimeFor(s.repairs.Len()*s.mtu.size) < longest {
+		return
+	}
+	s.shedAt = s.now
+	for i := range s.repairs.Len() {
+		if f := s.repairs.At(i).frame; f.capacity > shrunk*s.rate.Capacity() && 4*f.count < 3*f.data {
+			s.giveBack(now, f)
+		}
+	}
 }
 
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
@@ -308,7 +331,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 		margin = s.spell.margin(s.now)
 	}
 	switch {
-	case (s.crowded || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case (s.crowded || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later

@@ -297,7 +297,8 @@ func (r *runner) enter(ctx context.Context, n int, record *record) {
 	}
 	if until != nil {
 		record.narrow()
-		r.members = record.members
+		// One that died after its vote is not waited for again.
+		r.members = slices.DeleteFunc(slices.Clone(record.members), func(site string) bool { return record.left[site] == workload.InDoubt })
 	}
 }
 

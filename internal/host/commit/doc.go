@@ -37,7 +37,7 @@
 //	                   fixed                                   elastic
 //	the host           Member (member.go, memory.go)           Elastic (elastic.go, record.go)
 //	its messages       neighbourhood (neighbours.go,           post (post.go, notice.go,
-//	                   message.go, gossip.go)                  rivals.go)
+//	                   message.go, gossip.go)                  brief.go, rivals.go)
 //	the open step      round (round.go, blame.go,              delegate, assembly, agenda
 //	                   verdict.go, refusal.go)
 //	who comes next     gathering (gathering.go, offer.go)      agenda.go, chase.go, mending.go

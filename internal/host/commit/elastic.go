@@ -378,6 +378,10 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.Tick(now)
 		return nil
 	}
+	b, ok := e.post.restore(from, b)
+	if !ok {
+		return nil
+	}
 	n, err := decodeNotice(b)
 	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
 		err = errMalformed

@@ -15,6 +15,7 @@ const (
 	kindMessage = iota + 1
 	kindNotice
 	kindRecital
+	kindBrief
 )
 
 const maxCounter = 1 << 62 // on steps and ballots, so that adding to them cannot wrap

@@ -34,6 +34,8 @@ type post struct {
 	sequence           uint64
 	wide, local, rival told // to other sites, within this one, and to rivals
 	scratch, wire      []byte
+	cut                []byte    // the lists of the record that it last told other sites of,
+	cutOf              [2]uint64 // and its job and round
 	asked              time.Time // when it last turned to hosts that are not contacts
 	sought             int       // how often it has looked for spares
 }
@@ -219,7 +221,7 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 		last.news, last.changed, p.scratch = p.scratch, p.now, last.news
 	}
 	// Quick repeats repair a loss. Kept up, they would fill a slow link, and the step's chunks would never pass.
-	recent := p.now.Sub(last.changed) < idleRepeat
+	recent, cut := p.now.Sub(last.changed) < idleRepeat, p.cutFor(to, &n.record)
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
 		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
@@ -227,7 +229,11 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 			if c.last != nil {
 				a.read = c.last.token
 			}
-			p.send(c.host, a, last.news, n.wholeFor(c.last))
+			notice := p.encode(c.host, a, last.news, n.wholeFor(c.last))
+			if p.hasLists(c, &n.record) {
+				notice = abridge(notice, cut)
+			}
+			p.cfg.Send(c.host, notice)
 		}
 	}
 }
@@ -284,6 +290,15 @@ func (p *post) age() uint64 {
 }
 
 func (p *post) send(to mesh.Host, a address, news []byte, whole *panel.View) {
+	if notice := p.encode(to, a, news, whole); a.asks && p.knock != nil {
+		p.knock(to, notice)
+	} else {
+		p.cfg.Send(to, notice)
+	}
+}
+
+// encode returns the next notice, which is valid until it is called again.
+func (p *post) encode(to mesh.Host, a address, news []byte, whole *panel.View) []byte {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
 	a.kind, a.place, a.replaces, a.leaving = kindNotice, p.place, p.replaces, p.leaving
@@ -291,9 +306,5 @@ func (p *post) send(to mesh.Host, a address, news []byte, whole *panel.View) {
 	a.age = p.age()
 	protocol := p.cfg.protocolWith(to)
 	p.wire = appendView(append(wire.Append(p.wire[:0], protocol, a), news...), protocol, whole)
-	if a.asks && p.knock != nil {
-		p.knock(to, p.wire)
-	} else {
-		p.cfg.Send(to, p.wire)
-	}
+	return p.wire
 }

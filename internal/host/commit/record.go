@@ -49,16 +49,21 @@ type record struct {
 	view   uint64 // counts the changes of members
 	reruns uint64 // and the trials that came to nothing: see trial.go
 	steps  ledger
-	seats  []Seat `most:"32"` // by ascending site; none once the job has ended
-	exits  []exit `most:"32"`
-	// delegates are the hosts that have ever been listed first for a seat. Only a job that shares one with this
-	// is a second founding of it: any other just has the same name, even if it runs on one of this job's old spares.
-	delegates []mesh.Host `most:"96"`
+	roster
 	// kept, unless zero, is one more than a number of commits. Members keep the state as
 	// it was after so many, and every result since, for the sites that are catching up.
 	kept uint64
 	// owed has the sites that have kept their states, and for which members keep every result since their exits: see grace.go.
 	owed mesh.SiteSet
+}
+
+// roster is the part of a record that changes only with the members.
+type roster struct {
+	seats []Seat `most:"32"` // by ascending site; none once the job has ended
+	exits []exit `most:"32"`
+	// delegates are the hosts that have ever been listed first for a seat. Only a job that shares one with this
+	// is a second founding of it: any other just has the same name, even if it runs on one of this job's old spares.
+	delegates []mesh.Host `most:"96"`
 }
 
 func (r *record) exists() bool { return r.job != 0 }

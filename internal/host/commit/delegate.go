@@ -23,7 +23,7 @@ type delegate struct {
 	hopelessAt  time.Time // since when the round has seemed so
 
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
-	// So others' silence counts only since it has been in touch with a quorum without a break.
+	// So others' silence, or lateness, counts only since it has been in touch with a quorum without a break.
 	inTouchSince, inTouchAt time.Time
 	longSilent              mesh.SiteSet // the members that have been so for keepTime
 
@@ -242,7 +242,7 @@ func (d *delegate) sumUpMember() {
 func (d *delegate) noteSilence(a *assembly) {
 	p := d.host.post
 	if a.now.Sub(d.inTouchAt) >= p.cfg.quietTime() {
-		d.inTouchSince = a.now
+		d.inTouchSince, d.grace.enoughAt = a.now, time.Time{}
 	}
 	if a.enough(a.audible) {
 		d.inTouchAt = a.now

@@ -50,3 +50,18 @@ func TestARetryDoesNotWaitForARootThatWaitsForItsEnd(t *testing.T) {
 		t.Error("the step and its root wait for each other")
 	}
 }
+
+func TestADelegatesOwnPauseUsesUpNoGrace(t *testing.T) {
+	c := newClub(t, 3)
+	c.vote(mesh.Below(3))
+	c.each(pair, func(e *Elastic) {
+		e.cfg.Grace = 5 * time.Second
+		e.Await(c.now, e.Next())
+	})
+	c.run(time.Second)
+	c.now = c.now.Add(time.Minute)
+	c.run(2 * time.Second)
+	c.wantMembers(mesh.Below(3))
+	c.run(4 * time.Second)
+	c.wantMembers(pair)
+}

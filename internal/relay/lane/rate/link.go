@@ -111,6 +111,7 @@ type Link struct {
 	carried   bool    // the kernel paces its lanes
 	undo      float64 // the capacity before a fall that may yet be put down to an uplink
 	undoUntil time.Duration
+	alone     time.Duration // for which it has met a longer queue than its uplinks are said to have
 
 	sightings int // see lookAtRest
 	lookedAt  time.Duration
@@ -207,7 +208,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
 	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
 	if held {
-		rate = max(l.part.allowed, min(rate, leastPulsing))
+		rate = max(l.allotted(), min(rate, leastPulsing))
 		capacity = min(capacity, rate)
 	}
 	if l.bloat.since != 0 {
@@ -285,6 +286,9 @@ func (l *Link) learn(s sample) {
 	}
 	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
 	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
+		full = false
+	}
+	if l.awaitsSiblings(s, span, overflowed) {
 		full = false
 	}
 	if full && s.held && l.trunk.Clock > l.undoUntil {

@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -18,10 +19,11 @@ const (
 	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to
 	// the whole step, so the toll is high until this host's own queue for a planned hop passes longWait.
 	usualToll, pressedToll = 0.6, 0.05
-	longWait               = 0.15
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
 )
+
+var longWait, xEager = knob.F("PRESS", .15), knob.F("EAGER", 0)
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
@@ -44,6 +46,15 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			if !planned {
 				at += toll + draining
+			}
+			if t, site := j.engine.transport, j.sites[rank]; xEager > 0 && newest == j.rank && toll < 9 {
+				l := &t.Access.Table[j.sites[newest]].Links[site]
+				if idle := t.Idle(site); idle || (planned && t.Access.Table.Up(j.sites[newest], site) && l.Capacity > 0) {
+					at = (t.Wait(site) + l.RTT/2 + l.Lag + l.Wait).Seconds()
+					if !planned {
+						at += xEager
+					}
+				}
 			}
 			if at < arrival[rank] && (planned || newest != slow) {
 				arrival[rank], parent[rank] = at, newest

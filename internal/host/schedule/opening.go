@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// hostBurst is the most that one host sends direct, and so gets at once. Its connection to a relay holds three times that.
 	hostBurst = 8 << 20
 )
+
+var xOpen = knob.F("OPEN", 0) > 0
 
 // Opening is how a step begins, before its leader has been heard. It is never modified.
 type Opening struct {
@@ -74,6 +77,10 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp bool) *Opening {
 	o := &Opening{Direct: bounded(direct), Bytes: bounded(rate * openingCover * furthest)}
 	part := max(o.Bytes/openingParts+1, wire.ChunkSize)
 	for range o.Bytes/part + 1 {
+		if xOpen {
+			o.Trees = append(o.Trees, choice[n+len(o.Trees)])
+			continue
+		}
 		o.Trees = append(o.Trees, t.book(choice, float64(part)))
 	}
 	s.opening, s.opened = o, now

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -43,6 +44,8 @@ const (
 	starvedGap     = 250 * time.Millisecond
 	starvedCatchUp = 100 * time.Millisecond
 )
+
+var xCredit = knob.F("CREDIT", 0) > 0
 
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
@@ -229,6 +232,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
+		if xCredit && !s.rate.Probing(s.now) && s.rate.TimeFor(s.rate.Batch()) > 3*time.Millisecond {
+			s.unfed = 0
+		}
 	}
 	burst := s.burst()
 	s.shedRepairs(now)
@@ -326,10 +332,21 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	}
 	switch {
 	case (s.crowded || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case f.urgent && !f.control && margin == urgentMargin && xRamp > 0:
+		worth := 1e-3
+		if s.now-s.spell.calm > 400*time.Millisecond {
+			worth = 1e-5
+		}
+		shards += spareFor(f.data, min(s.rate.Loss(), mostUrgentLoss), s.rate.RTT(), worth)
+	case !f.urgent && xMid > 0 && !s.rate.Overflows():
+		shards += spareFor(f.data, min(s.rate.Loss(), mostUrgentLoss), s.rate.RTT(), xMid)
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
 		shards = shardsFor(f.data, s.rate.Loss(), 0)
+	}
+	if !f.urgent {
+		s.spell.calm = s.now
 	}
 	f.pad()
 	queue := &s.fresh

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"math/bits"
 	"time"
@@ -35,7 +36,7 @@ const (
 const spellRest, youngSpell = 100 * time.Millisecond, 300 * time.Millisecond
 
 // spell is a lane's latest.
-type spell struct{ began, last time.Duration }
+type spell struct{ began, last, calm time.Duration }
 
 // margin notes a chunk, and returns the margin that it gets if it is urgent.
 func (s *spell) margin(now time.Duration) float64 {
@@ -60,6 +61,19 @@ func shardsFor(need int, loss, margin float64) int {
 	skew := min(margin*margin/10, 40*margin*expected)
 	spare := (expected + margin*math.Sqrt(expected)) / (1 - loss)
 	return min(need+int(math.Round(spare+skew)), maxShards/2)
+}
+
+var xRamp, xMid = knob.F("RAMP", 0), knob.F("THN", 0)
+
+func spareFor(need int, loss float64, trip time.Duration, worth float64) (spare int) {
+	chance := math.Pow(1-loss, float64(need))
+	for {
+		chance *= loss * float64(need+spare) / float64(spare+1)
+		if float64(spare+1) > float64(need)*loss && chance*(trip.Seconds()+.02) < worth {
+			return spare
+		}
+		spare++
+	}
 }
 
 var field reedsolomon.LowLevel

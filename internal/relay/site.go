@@ -313,7 +313,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 	row, lanes := mesh.NewRow(r.cfg.Sites), make([]mesh.Feedback, r.cfg.Sites)
 	for to, o := range r.outlets {
 		s := o.state
-		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait(), Rate: o.delivered.read(now)}
+		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full || s.Mending, RTT: s.RTT, Wait: o.wait(), Rate: o.delivered.read(now)}
 		lanes[to] = o.takeFeedback(now)
 		if now.Sub(o.defectAt) < defectLife {
 			row.Links[to].Inbound = o.defects

@@ -45,6 +45,8 @@ type State struct {
 	Spread time.Duration // by how much the longest of those was longer
 	Loss   float64       // share of packets lost at random
 	Full   bool          // of a lane that the kernel paces, or a Slow one: it has more to send than it can
+	// Mending means that it has repairs to send, or soon may, though no frame may be queued for it.
+	Mending bool
 
 	// Since its last report. The slots are borrowed, and Through is 0 if nothing is in flight.
 	Feedback  mesh.Feedback

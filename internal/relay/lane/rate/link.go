@@ -2,6 +2,7 @@ package rate
 
 import (
 	"cmp"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -59,6 +60,8 @@ const (
 
 	leastRate = 4e3
 )
+
+var xPress, xHaste, xProbe = knob.F("CALM", 1), knob.F("HASTE", .012), knob.F("PROBE", 1) > 0
 
 type mode uint8
 
@@ -240,7 +243,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 func (l *Link) gain() float64 {
 	target, now := targetQueue, l.trunk.Clock
 	trips := float64(l.calm) / float64(l.feedbackTime())
-	haste := deepHaste * math.Exp2(trips)
+	haste := deepHaste*(math.Exp2(trips)-1) + min(deepHaste, xHaste/l.feedbackTime().Seconds())
 	switch {
 	case l.mode == shared && l.share.vacant < 2:
 		target, haste = 0, 0
@@ -391,7 +394,7 @@ func (l *Link) learnSpare(s sample, span time.Duration) {
 	l.settled = l.settled && l.unused < mostBucket
 
 	l.calm, l.averaged = max(l.calm-s.span, 0), 0
-	if s.fed() && l.empty() && !s.held {
+	if s.fed() && l.empty() && !s.held && (xPress == 0 || s.sent >= .9*s.ordered) {
 		l.calm += 2 * s.span
 	}
 }

@@ -74,7 +74,9 @@ func (b *Budget) affords(clock time.Duration) bool {
 type probe struct {
 	mesh.Probe // the last
 	budget     *Budget
-	again      bool          // the last found more than was believed, and did not fill the link
+	again      bool // the last found more than was believed, and did not fill the link
+	slowed     float64
+	reach      float64
 	atRest     bool          // the link had no work when the last was ordered
 	begun      bool          // a new link has had its first
 	failures   int           // of a new link's
@@ -100,7 +102,11 @@ func (l *Link) awaitsProbe() bool { return uint64(l.probe.Slot-l.history.next) <
 func (l *Link) probeIsIn() bool {
 	p, h := &l.probe, &l.history
 	overdue := time.Duration(h.now-p.Slot)*mesh.SlotTime > l.trunk.RTT+probeEvery/4
-	return overdue || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= slowedShare*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
+	enough := slowedShare
+	if xProbe && time.Duration(h.now-p.Slot)*mesh.SlotTime < l.trunk.RTT+3*decideTime {
+		enough = 0.98
+	}
+	return overdue || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= enough*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
 }
 
 // considerProbe orders a probe, if one is due.
@@ -147,7 +153,7 @@ func (l *Link) firstProbe() mesh.Probe {
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
 	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
-	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
+	rate = l.limited(max(rate, 3*l.probe.reach, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
 	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
 }
@@ -223,6 +229,15 @@ func (l *Link) learnProbe(s *slot) {
 		p.failures++
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
+	p.reach = 0
+	if xProbe && p.slowed > 0 && p.slowed < proofGain*before && !filled && !p.again && rate > proofGain*l.capacity {
+		p.again, p.reach = true, rate
+	}
+	if filled {
+		p.slowed = rate
+	} else if p.reach > 0 {
+		p.slowed = 0
+	}
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
 		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
@@ -251,6 +266,9 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 		return l.measureLongProbe()
 	}
 	sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
+	if xProbe {
+		sending = max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early
+	}
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
 	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -45,6 +46,8 @@ const (
 	starvedGap     = 250 * time.Millisecond
 	starvedCatchUp = 100 * time.Millisecond
 )
+
+var xFull = knob.F("FULL", 1) > 0
 
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
@@ -500,6 +503,7 @@ func (s *Sender) report(now time.Time) {
 	state := s.rate.State()
 	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
+	state.Mending = (xFull && (s.repairs.Len() > 0 || (s.rate.Queue() > 75*time.Millisecond && s.inFlight > wire.ChunkSize)))
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)

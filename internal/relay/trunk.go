@@ -108,7 +108,7 @@ func (r *Relay) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum 
 		sum.Rate += l.Rate
 		sum.Inbound |= l.Inbound
 		if n >= width {
-			if l.Wait > 0 || l.Full { // a slow lane is long busy with a chunk that has left its queue
+			if l.Wait > 0 || l.Full { // a lane may be long busy with chunks that have left its queue
 				sum.sending++
 			}
 			continue

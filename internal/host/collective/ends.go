@@ -11,10 +11,13 @@ import (
 // lastStretch is how much of a step's work, as time at the plan's rate, is sent by the way that it has yet to go.
 const lastStretch = 300 * time.Millisecond
 
+// largeMemory is for how many steps a large one is expected again. A trainer may sum a loss or a norm in between.
+const largeMemory = 4
+
 // noteSurge tells the transport, once, that the step has grown large enough to fill the links for a while.
 func (s *Step) noteSurge(now time.Time) {
 	if !s.large && !s.atTail() {
-		s.large = true
+		s.large, s.job.largeUntil = true, s.number+largeMemory
 		s.job.engine.transport.Surge(now.Add(tableLag))
 	}
 }

@@ -86,6 +86,7 @@ type Job struct {
 	seen      progress
 
 	openings   map[uint32]opening // by group
+	largeUntil uint64             // the steps before this offer openings for a large one
 	mostGroups int                // that this host has had
 
 	shrinkage        shrinkage

@@ -1,7 +1,6 @@
 package collective
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -16,21 +15,19 @@ import (
 
 // These are in seconds.
 const (
-	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to
-	// the whole step, so the toll is high until this host's own queue for a planned hop passes longWait.
-	usualToll, pressedToll = 0.6, 0.05
+	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to the whole step, and all sites
+	// would turn to the one that the table shows free, so the toll is high. But a holder knows for itself when its own link is idle.
+	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
 )
-
-var longWait, xEager = knob.F("PRESS", .15), knob.F("EAGER", 0)
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
 func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.step.job, len(o.step.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
-	toll, slow := j.toll(sl, others), o.slowMember()
+	toll, slow := j.toll(sl), o.slowMember()
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -44,17 +41,12 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 				continue
 			}
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
-			if !planned {
+			switch {
+			case planned:
+			case newest == j.rank && toll == usualToll && j.engine.transport.Idle(j.sites[rank]):
+				at += idleToll
+			default:
 				at += toll + draining
-			}
-			if t, site := j.engine.transport, j.sites[rank]; xEager > 0 && newest == j.rank && toll < 9 {
-				l := &t.Access.Table[j.sites[newest]].Links[site]
-				if idle := t.Idle(site); idle || (planned && t.Access.Table.Up(j.sites[newest], site) && l.Capacity > 0) {
-					at = (t.Wait(site) + l.RTT/2 + l.Lag + l.Wait).Seconds()
-					if !planned {
-						at += xEager
-					}
-				}
 			}
 			if at < arrival[rank] && (planned || newest != slow) {
 				arrival[rank], parent[rank] = at, newest
@@ -75,14 +67,9 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
 // So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
-func (j *Job) toll(sl *slice, others mesh.SiteSet) float64 {
+func (j *Job) toll(sl *slice) float64 {
 	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
 		return math.Inf(1)
-	}
-	for rank, site := range j.sites {
-		if others.Has(mesh.Site(rank)) && sl.trees.SpreadsTo(j.rank, rank) && j.engine.transport.Wait(site).Seconds() > longWait {
-			return pressedToll
-		}
 	}
 	return usualToll
 }
@@ -94,5 +81,9 @@ func (j *Job) crossing(ready float64, from, to int) float64 {
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
-	return max(ready, float64(table[a].Work.To[b].Total())/l.Capacity) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
+	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
+	if from == j.rank && table[a].Uplink.Out == 0 { // the chunk joins the queue as it is now
+		backlog = j.engine.transport.Wait(b).Seconds()
+	}
+	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
 }

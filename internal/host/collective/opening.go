@@ -116,7 +116,7 @@ func (o *Op) addedEverywhere() bool { return o.direct && o.spec.reduces() && o.s
 func (o *Op) offerOpening(now time.Time) {
 	s, j := o.step, o.step.job
 	hosts := len(slices.MinFunc(j.cfg.Hosts, func(a, b []mesh.Host) int { return len(a) - len(b) }))
-	whole, groups, slow := j.scheduler.Opening(now, hosts, j.cfg.Reproducible), s.likelyGroups(), o.slowMember()
+	whole, groups, slow := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, s.number < j.largeUntil), s.likelyGroups(), o.slowMember()
 	share := &schedule.Opening{Direct: whole.Direct / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
 	if slow >= 0 {
 		share.Direct = 0

@@ -1,8 +1,8 @@
 package schedule
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -21,8 +21,6 @@ const (
 	// hostBurst is the most that one host sends direct, and so gets at once. Its connection to a relay holds three times that.
 	hostBurst = 8 << 20
 )
-
-var xOpen = knob.F("OPEN", 0) > 0
 
 // Opening is how a step begins, before its leader has been heard. It is never modified.
 type Opening struct {
@@ -55,8 +53,9 @@ func ReadOpening(r *wire.Reader, ranks int) *Opening {
 }
 
 // Opening returns one for all of a site's work, in bytes on the links. The smallest site has so many hosts. starsUp is as for Next.
-func (s *Scheduler) Opening(now time.Time, hosts int, starsUp bool) *Opening {
-	if s.opening != nil && now.Sub(s.opened) < openingLife {
+// For a large step it has the plan's trees, which fill every link, and otherwise those that finish soonest.
+func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Opening {
+	if s.opening != nil && s.openedLarge == large && now.Sub(s.opened) < openingLife {
 		return s.opening
 	}
 	n, rate := len(s.sites), s.estimate(now).Rate
@@ -76,14 +75,11 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp bool) *Opening {
 	direct := min(t.direct(twoHops, siteRate), float64(hostBurst*hosts/max(n-1, 1)))
 	o := &Opening{Direct: bounded(direct), Bytes: bounded(rate * openingCover * furthest)}
 	part := max(o.Bytes/openingParts+1, wire.ChunkSize)
-	for range o.Bytes/part + 1 {
-		if xOpen {
-			o.Trees = append(o.Trees, choice[n+len(o.Trees)])
-			continue
-		}
-		o.Trees = append(o.Trees, t.book(choice, float64(part)))
+	o.Trees = slices.Clone(choice[n:][:o.Bytes/part+1])
+	for i := 0; i < len(o.Trees) && !large; i++ {
+		o.Trees[i] = t.book(choice, float64(part))
 	}
-	s.opening, s.opened = o, now
+	s.opening, s.opened, s.openedLarge = o, now, large
 	return o
 }
 

@@ -30,6 +30,7 @@ type Scheduler struct {
 	guess, mix          *mesh.Packing
 	guessed, improvised time.Time
 	opening             *Opening
+	openedLarge         bool
 	opened              time.Time
 }
 

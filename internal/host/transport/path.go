@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	// controlAhead is a packet, which is the least that a control message may wait for.
 	controlAhead = 1500
 )
-
-var xMax = knob.F("MAX", 0) > 0
 
 // path is one chain of sites, as this endpoint uses it.
 //
@@ -77,11 +74,7 @@ func (p *path) survey(table mesh.Table, crowds *crowds, hosts int) {
 		if i > 1 { // the ends' uplinks are the same for every path
 			backlog = max(backlog, row.Draining())
 		}
-		if xMax {
-			p.backlog = max(p.backlog, seconds(backlog)-(p.delay-l.RTT/2-l.Lag-l.Wait))
-		} else {
-			p.backlog += seconds(backlog)
-		}
+		p.backlog += seconds(backlog)
 		p.capacity = min(p.capacity, l.Capacity)
 		p.share = min(p.share, l.Capacity/float64(max(crowds.pairs[p.sites[i-1]][p.sites[i]], 1)))
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())

@@ -190,7 +190,8 @@ func (t *Transport) Paths() []PathUse {
 // Idle reports whether a chunk for a site would leave at once by its own link, and take nothing from any other link.
 func (t *Transport) Idle(to mesh.Site) bool {
 	self, table := t.cfg.Self.Site, t.Access.Table
-	if !table.Up(self, to) || table[self].Links[to].Wait > calmWait || table[self].Uplink.Out > 0 || t.routes[to].queues[wire.Collective][Edge].Len() > 0 {
+	if !table.Up(self, to) || table[self].Links[to].Wait > calmWait || table[self].Uplink.Out > 0 ||
+		t.routes[to].queues[wire.Collective][Edge].Len() > 0 {
 		return false
 	}
 	_, room := t.Access.Pick(to, wire.Collective, nil)

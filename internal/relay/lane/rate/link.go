@@ -2,7 +2,6 @@ package rate
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -29,6 +28,8 @@ const (
 	longMemory     = time.Minute
 	// A link is fed if the lanes sent fedShare of what they were allowed.
 	fedShare = 0.7
+	// Haste grows only while they use pressedShare of it. Otherwise it would be untried, and the next burst of work would overflow.
+	pressedShare = 0.9
 	// It is at rest if they sent less than restShare.
 	restShare = 0.1
 
@@ -60,8 +61,6 @@ const (
 
 	leastRate = 4e3
 )
-
-var xPress, xHaste, xProbe = knob.F("CALM", 1), knob.F("HASTE", .012), knob.F("PROBE", 1) > 0
 
 type mode uint8
 
@@ -243,7 +242,8 @@ func (l *Link) Pace(width int) mesh.Pace {
 func (l *Link) gain() float64 {
 	target, now := targetQueue, l.trunk.Clock
 	trips := float64(l.calm) / float64(l.feedbackTime())
-	haste := deepHaste*(math.Exp2(trips)-1) + min(deepHaste, xHaste/l.feedbackTime().Seconds())
+	// If the link is full after all, the first round adds no more than the target to its queue.
+	haste := deepHaste*(math.Exp2(trips)-1) + min(deepHaste, float64(targetQueue)/float64(l.feedbackTime()))
 	switch {
 	case l.mode == shared && l.share.vacant < 2:
 		target, haste = 0, 0
@@ -394,7 +394,7 @@ func (l *Link) learnSpare(s sample, span time.Duration) {
 	l.settled = l.settled && l.unused < mostBucket
 
 	l.calm, l.averaged = max(l.calm-s.span, 0), 0
-	if s.fed() && l.empty() && !s.held && (xPress == 0 || s.sent >= .9*s.ordered) {
+	if s.sent >= pressedShare*s.ordered && l.empty() && !s.held {
 		l.calm += 2 * s.span
 	}
 }

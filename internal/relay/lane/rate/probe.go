@@ -11,6 +11,8 @@ const (
 	// A probe sends faster than the link is thought to carry. Its lead-in starts a queue,
 	// and the rest shows the capacity, if it is slowed to slowedShare of its rate.
 	slowedShare = 0.85
+	// All lanes have reported it once wholeShare of its bytes are accounted for.
+	wholeShare = 0.98
 	// Of a link that is not known, each part takes a slot, at firstGain times what has been found.
 	firstGain = 2.5
 	// But once that is all that the trunk is sized for, the lead-in is longLeadIn. Where each machine has a
@@ -74,9 +76,7 @@ func (b *Budget) affords(clock time.Duration) bool {
 type probe struct {
 	mesh.Probe // the last
 	budget     *Budget
-	again      bool // the last found more than was believed, and did not fill the link
-	slowed     float64
-	reach      float64
+	again      bool          // the last found more than was believed, and did not fill the link
 	atRest     bool          // the link had no work when the last was ordered
 	begun      bool          // a new link has had its first
 	failures   int           // of a new link's
@@ -101,12 +101,11 @@ func (l *Link) awaitsProbe() bool { return uint64(l.probe.Slot-l.history.next) <
 // they report seldom, so the lead may not know of them all, and counts bytes instead.
 func (l *Link) probeIsIn() bool {
 	p, h := &l.probe, &l.history
-	overdue := time.Duration(h.now-p.Slot)*mesh.SlotTime > l.trunk.RTT+probeEvery/4
-	enough := slowedShare
-	if xProbe && time.Duration(h.now-p.Slot)*mesh.SlotTime < l.trunk.RTT+3*decideTime {
-		enough = 0.98
+	late, enough := time.Duration(h.now-p.Slot)*mesh.SlotTime-l.trunk.RTT, slowedShare
+	if late < 3*decideTime { // what a lane reports after the verdict would pass for a trickle that overflowed
+		enough = wholeShare
 	}
-	return overdue || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= enough*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
+	return late > probeEvery/4 || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= enough*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
 }
 
 // considerProbe orders a probe, if one is due.
@@ -153,7 +152,7 @@ func (l *Link) firstProbe() mesh.Probe {
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
 	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
-	rate = l.limited(max(rate, 3*l.probe.reach, leastProbe/mesh.SlotTime.Seconds()))
+	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
 	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
 }
@@ -229,15 +228,6 @@ func (l *Link) learnProbe(s *slot) {
 		p.failures++
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
-	p.reach = 0
-	if xProbe && p.slowed > 0 && p.slowed < proofGain*before && !filled && !p.again && rate > proofGain*l.capacity {
-		p.again, p.reach = true, rate
-	}
-	if filled {
-		p.slowed = rate
-	} else if p.reach > 0 {
-		p.slowed = 0
-	}
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
 		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
@@ -265,10 +255,7 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	if p.LeadIn == longLeadIn {
 		return l.measureLongProbe()
 	}
-	sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
-	if xProbe {
-		sending = max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early
-	}
+	sending := max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early // the timed lane may have lost its last packets
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
 	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent

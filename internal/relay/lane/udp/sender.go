@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -40,14 +39,14 @@ const (
 	slowLoss = 0.05
 	// throngLife is how long a lane stays thrifty after control frames have filled it.
 	throngLife = time.Second
+	// Packets that meet a queue longer than overfull are likely to need repairs.
+	overfull = 75 * time.Millisecond
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
 	starvedGap     = 250 * time.Millisecond
 	starvedCatchUp = 100 * time.Millisecond
 )
-
-var xFull = knob.F("FULL", 1) > 0
 
 // birth is when a lane begins. Starting well after zero makes every zero time long ago.
 const birth = time.Hour
@@ -503,7 +502,7 @@ func (s *Sender) report(now time.Time) {
 	state := s.rate.State()
 	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
-	state.Mending = (xFull && (s.repairs.Len() > 0 || (s.rate.Queue() > 75*time.Millisecond && s.inFlight > wire.ChunkSize)))
+	state.Mending = s.repairs.Len() > 0 || (s.rate.Queue() > overfull && s.inFlight > wire.ChunkSize)
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)

@@ -23,6 +23,21 @@ func TestALinkThatShrinksUnderHalfALoadIsSoonBelieved(t *testing.T) {
 	}
 }
 
+func TestALongLinkThatWasNearlyFullDoesNotOverflowWhenWorkGrows(t *testing.T) {
+	l := newLink(t, 100*mbit, 170*ms)
+	l.buffer = 50 * ms
+	f := busyLane(l)
+	f.backlog = 0
+	for range 400 {
+		f.offer(1)
+		l.run(5 * ms)
+	}
+	f.offer(endless)
+	if got := l.run(time.Second); got.overflow > 0 {
+		t.Errorf("%.1f%% overflowed", 100*got.overflowShare())
+	}
+}
+
 func TestALaneDoesNotSpendSecondsOnRepairsAfterItsLinkShrinks(t *testing.T) {
 	l := newLink(t, 200*mbit, 120*ms)
 	f := busyLane(l)

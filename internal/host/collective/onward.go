@@ -82,7 +82,7 @@ func (j *Job) crossing(ready float64, from, to int) float64 {
 		return ready + unknownWait
 	}
 	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
-	if from == j.rank && table[a].Uplink.Out == 0 { // the chunk joins the queue as it is now
+	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll { // most of that is not ready, and this chunk is
 		backlog = j.engine.transport.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()

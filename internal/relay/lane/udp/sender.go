@@ -35,8 +35,10 @@ const (
 	maxStalls = 4
 	// A lane that is lane.Slow tries no larger packets, which would cost more than they save. It gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
 	controlLife = 4 * time.Second
-	// And it sends no parity unless it loses slowLoss.
+	// And it sends no parity unless it loses slowLoss; nor does one that is crowded or thronged.
 	slowLoss = 0.05
+	// No lane gives gossip parity unless it loses gossipLoss.
+	gossipLoss = 0.02
 	// throngLife is how long a lane stays thrifty after control frames have filled it.
 	throngLife = time.Second
 	// Packets that meet a queue longer than overfull are likely to need repairs.
@@ -333,6 +335,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 		margin = s.spell.margin(s.now)
 	}
 	switch {
+	case f.control && frame.Kind() == wire.KindGossip && s.rate.Loss() < gossipLoss: // the next replaces it
 	case (s.crowded || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)

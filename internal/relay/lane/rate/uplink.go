@@ -50,6 +50,9 @@ func (u *uplink) believe(capacity float64) { u.capacity, u.shown = capacity, cap
 
 // observe takes the load that there has been for some time.
 func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
+	if load.Rate > u.quick { // the first look of a rest shows the last moment of the work, which must not count for the whole rest
+		elapsed = min(elapsed, 2*decideTime)
+	}
 	u.quick += (load.Rate - u.quick) * weight(elapsed, quickMemory)
 	u.steady += (u.quick - u.steady) * weight(elapsed, steadyMemory)
 	u.burst = max(u.burst*(1-weight(elapsed, burstMemory)), u.quick)

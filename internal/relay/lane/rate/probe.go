@@ -11,6 +11,8 @@ const (
 	// A probe sends faster than the link is thought to carry. Its lead-in starts a queue,
 	// and the rest shows the capacity, if it is slowed to slowedShare of its rate.
 	slowedShare = 0.85
+	// All lanes have reported it once wholeShare of its bytes are accounted for.
+	wholeShare = 0.98
 	// Of a link that is not known, each part takes a slot, at firstGain times what has been found.
 	firstGain = 2.5
 	// But once that is all that the trunk is sized for, the lead-in is longLeadIn. Where each machine has a
@@ -99,8 +101,11 @@ func (l *Link) awaitsProbe() bool { return uint64(l.probe.Slot-l.history.next) <
 // they report seldom, so the lead may not know of them all, and counts bytes instead.
 func (l *Link) probeIsIn() bool {
 	p, h := &l.probe, &l.history
-	overdue := time.Duration(h.now-p.Slot)*mesh.SlotTime > l.trunk.RTT+probeEvery/4
-	return overdue || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= slowedShare*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
+	late, enough := time.Duration(h.now-p.Slot)*mesh.SlotTime-l.trunk.RTT, slowedShare
+	if late < 3*decideTime { // what a lane reports after the verdict would pass for a trickle that overflowed
+		enough = wholeShare
+	}
+	return late > probeEvery/4 || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= enough*p.Rate*(min(p.LeadIn, mesh.SlotTime)+p.Length).Seconds()
 }
 
 // considerProbe orders a probe, if one is due.
@@ -251,7 +256,7 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	if p.LeadIn == longLeadIn {
 		return l.measureLongProbe()
 	}
-	sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
+	sending := max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early // the timed lane may have lost its last packets
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
 	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent

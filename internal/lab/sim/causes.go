@@ -43,6 +43,8 @@ type membership struct {
 	number uint64
 	sites  mesh.SiteSet
 	seen   time.Duration
+	// usurped has those whose seats are held by a host that had been replaced by then. It must give the seat up.
+	usurped mesh.SiteSet
 }
 
 func (j *elasticJob) patience() time.Duration {
@@ -174,7 +176,12 @@ func (j *elasticJob) silenced(site mesh.Site, members mesh.SiteSet, since time.D
 // witnessMembers judges what a host has heard of the members, if it is the first to.
 func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	p, now := t.past, j.world.now
-	is := membership{t.elastic.Changes(), t.elastic.Members(), now}
+	is := membership{t.elastic.Changes(), t.elastic.Members(), now, 0}
+	for _, seat := range t.elastic.Seats() {
+		if !slices.EqualFunc(seat.Hosts, j.posts[seat.Site()], func(h mesh.Host, m *machine) bool { return h == m.host() }) {
+			is.usurped = is.usurped.With(seat.Site())
+		}
+	}
 	if len(p.memberships) == 0 {
 		p.memberships, p.decided = append(p.memberships, is), now
 	}
@@ -184,7 +191,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 		outlasted := is.number == was.number+2 && was.sites.Has(t.site) && j.cfg.MinSites <= 1
 		for _, site := range (was.sites &^ is.sites).Sites() {
 			last := is.sites == 0 && (!outlasted || site == t.site) // those are never given up for mere silence
-			if !j.lostState(p, site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
+			if !j.lostState(p, site) && !was.usurped.Has(site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
 		}

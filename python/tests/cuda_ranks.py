@@ -3,7 +3,9 @@
 import contextlib
 import os
 import sys
+import threading
 from datetime import timedelta
+from unittest import mock
 
 import torch
 import torch.distributed as dist
@@ -54,6 +56,28 @@ def puts_back_after_the_callers_kernels():
     assert (tensor == RANK + 1).all()
 
 
+def keeps_its_memory_from_the_callers_kernels():
+    """Braid's stream is late in reading a site's sum, while the caller's takes and fills all the memory that is free."""
+    where, is_done = torch.where, threading.Event()
+
+    def late(*args):
+        torch.cuda._sleep(SLOW)
+        return where(*args)
+
+    def scribble():
+        while not is_done.wait(0.01):
+            [torch.full((1_000_000,), 7.0, device="cuda") for _ in range(100)]
+
+    scribbler = threading.Thread(target=scribble, daemon=True)
+    scribbler.start()
+    for _ in range(3):
+        with mock.patch.object(torch, "where", late):
+            dist.all_reduce(tensor := torch.full((2_000_000,), torch.inf, device="cuda"), dist.ReduceOp.AVG)
+        assert tensor.isinf().all()
+    is_done.set()
+    scribbler.join()
+
+
 def passes_messages():
     sent, received = torch.full((LARGE,), RANK, device="cuda"), torch.zeros(LARGE, dtype=torch.int64, device="cuda")
     work = dist.isend(sent, (RANK + 1) % WORLD)
@@ -66,11 +90,12 @@ dist.init_process_group("braid", f"file://{STORE}", timedelta(minutes=2), WORLD,
 dist.all_reduce(torch.zeros(LARGE, device="cuda"))  # a kernel's first launch, and pinning, may wait for the GPU
 dist.all_reduce(torch.zeros(LARGE, device="cuda").add_(1))
 torch.cuda._sleep(1)
-is_direct = os.environ["SITE_SIZE"] == "1" or os.environ.get("BRAID_SITE_REDUCE") == "native"
+is_direct = os.environ["SITE_SIZE"] == "1" or os.environ.get("BRAID_SITE_REDUCE") != "threads"
 assert bool(_staging._pinned) == is_direct, "a GPU copies to shared memory, unless Gloo comes in between"
 waits_for_the_callers_stream()
 overlaps_later_kernels()
 puts_back_after_the_callers_kernels()
+keeps_its_memory_from_the_callers_kernels()
 passes_messages()
 dist.barrier()
 dist.destroy_process_group()

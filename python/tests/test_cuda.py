@@ -11,12 +11,12 @@ pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is 
 # NCCL refuses two ranks on one GPU unless it takes them for two machines, and then joins them by sockets.
 IN_SITE = {
     "gloo": lambda rank: {"BRAID_SITE_BACKEND": "gloo"},
-    "nccl": lambda rank: {"NCCL_HOSTID": f"rank-{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"},
-    "native": lambda rank: {**IN_SITE["nccl"](rank), "BRAID_SITE_REDUCE": "native"},
+    "native": lambda rank: {"NCCL_HOSTID": f"rank-{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"},
+    "threads": lambda rank: {**IN_SITE["native"](rank), "BRAID_SITE_REDUCE": "threads"},
 }
 
 
-@pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("nccl", seats(2)), ("native", seats(2))], ids=["alone", "nccl", "native"])
+@pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("threads", seats(2)), ("native", seats(2))], ids=["alone", "threads", "native"])
 def test_streams(lab, tmp_path, in_site, layout):
     run_ranks(lab, ["cuda_ranks.py", tmp_path / "store"], layout, env=IN_SITE[in_site])
 
@@ -38,7 +38,7 @@ def test_launches(lab, tmp_path):
     run_cases(lab, tmp_path, "cuda", IN_SITE["native"])
 
 
-@pytest.mark.parametrize("kind, in_site", [("fixed", "nccl"), ("fixed", "native"), ("elastic", "nccl")])
+@pytest.mark.parametrize("kind, in_site", [("fixed", "threads"), ("fixed", "native"), ("elastic", "threads")])
 def test_drawn_loops(lab, tmp_path, kind, in_site):
     def env(rank):
         return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", **IN_SITE[in_site](rank)}

@@ -41,11 +41,11 @@ class Teams:
         self.gathers = 0
         self._store, self._rank, self._size, self._timeout = store, rank, size, timeout
         self._made: dict[tuple[int, str], Team] = {}
-        # With "native", a rank copies twice its shard to and from its GPU, in place of twice its whole gradient. It is off
-        # because it has never run on a GPU, and on CPUs Gloo's own collectives take twice as long as Braid's threads.
-        # Turn it on for GPUs once test_cuda.py has passed with it (journal/inside-a-site.md).
+        # With "native", a rank copies twice its shard to and from its GPU, in place of twice its whole gradient.
+        # It is off on CPUs, where Gloo's own collectives take twice as long as Braid's threads.
+        # Turn it on there only to test it (journal/inside-a-site.md).
         setting = choice("BRAID_SITE_REDUCE", "native", "threads")
-        self._devices = {"cpu": setting == "native", "cuda": setting == "native" and has_nccl}
+        self._devices = {"cpu": setting == "native", "cuda": setting != "threads" and has_nccl}
 
     def take(self, teams: int, device: torch.device) -> bool:
         """Whether they are to add the tensors there, if the site has so many teams."""

@@ -48,7 +48,9 @@ class Shares:
         if self._addends.op == "avg":  # rounding can carry it past the largest number
             mean = (total / (self._site.size * self._scale)).clamp_(torch.finfo(dtype).min, torch.finfo(dtype).max)
             total = torch.where(total.isfinite(), mean, total)
-        self._rows, self._share = total.new_empty(0), total.to(dtype)
+        total = total.to(dtype)
+        self._drain()  # the caller's stream may use the sum's memory again as soon as it is dropped
+        self._rows, self._share = total.new_empty(0), total
         return [Transfer("all_reduce", shard, shard.numel(), self._addends.fields) for shard in self._shards()]
 
     def keep(self, arrived: Sequence[Tensor]) -> None:
@@ -76,5 +78,8 @@ class Shares:
     def _finish_launch(self) -> None:
         work, self._work = self._work, None
         work.wait()
-        if self._share.is_cuda:  # NCCL's holds up only the stream
+        self._drain()  # NCCL's holds up only the stream
+
+    def _drain(self) -> None:
+        if self._share.is_cuda:
             torch.cuda.current_stream().synchronize()

@@ -97,6 +97,13 @@ class Ready:
         return Ready(device, stream.record_event(), stream)
 
 
+@contextmanager
+def on_stream(stream: Any) -> Iterator[None]:
+    """PyTorch's own would end by choosing a new thread's device, which is the first GPU, and so take memory there."""
+    with torch.cuda.device(stream.device), torch.cuda.stream(stream):
+        yield
+
+
 class Streams:
     """One thread's CUDA streams."""
 
@@ -112,7 +119,7 @@ class Streams:
         if ready.device not in self._by_device:
             self._by_device[ready.device] = torch.cuda.Stream(ready.device, priority=-1)
         stream = self._by_device[ready.device]
-        with torch.cuda.device(ready.device), torch.cuda.stream(stream):
+        with on_stream(stream):
             stream.wait_event(ready.event)
             try:
                 yield

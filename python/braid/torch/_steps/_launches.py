@@ -26,7 +26,7 @@ from ..._threads import Changes, uninterrupted
 from .._data._collectives import Collective
 from .._data._shares import Shares
 from .._data._site import Site
-from .._data._staging import extents, overlap
+from .._data._staging import extents, on_stream, overlap
 
 PROPOSALS = 1 << 30  # every proposal is less. A rank that makes none says 0
 _MOST_GATHERING = 2  # each holds a whole bucket until it has been copied out
@@ -87,7 +87,7 @@ class Launch:
             return
         gathers = stage is Stage.ARRIVED
         try:
-            with torch.inference_mode(False), torch.no_grad(), torch.cuda.stream(self._stream) if self._stream else nullcontext():
+            with torch.inference_mode(False), torch.no_grad(), on_stream(self._stream) if self._stream else nullcontext():
                 self.shares.gather() if gathers else self.shares.scatter()
         except Exception as error:
             self.error = error

@@ -7,6 +7,7 @@ the script does as docs/python-reference.md says. No error but AbortedError is a
 import collections
 import contextlib
 import hashlib
+import os
 import random
 import sys
 
@@ -25,13 +26,14 @@ import braid.torch
 FIRST, COUNT, STORE, RANK, WORLD = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
 PER_SITE = WORLD // 3
 SITE = RANK // PER_SITE
+DEVICE = os.environ.get("PROGRAM_DEVICE", "cpu")
 
 seen = collections.Counter()
 
 
 def a_call(label):
     """Its sum shows whether every rank is at the same place."""
-    total = torch.tensor([float(label)])
+    total = torch.tensor([float(label)], device=DEVICE)
     dist.all_reduce(total)
     return total.item() == WORLD * label
 
@@ -46,7 +48,7 @@ class FailingLoop(Loop):
         self.static = plain and not self.reentrant and not self.hold_back and draw.random() < 0.5
 
     def prepare(self, mesh):
-        network = self.new_model(SITE)
+        network = self.new_model(SITE).to(DEVICE)
         network.norm.register_forward_hook(self._add_calls)
         if self.reentrant:
             head = network.head.forward
@@ -60,7 +62,7 @@ class FailingLoop(Loop):
         if self.in_forward:
             a_call(1)
         if self.in_backward and output.requires_grad:
-            output.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+            output.register_hook(lambda gradient: dist.all_reduce(torch.ones(1, device=DEVICE)))
 
     def failure(self):
         """One, at a drawn rank and place, though there may be no such place."""
@@ -128,12 +130,14 @@ def train(loop, mesh):
         loop.after_update(iteration)
         if loop.validates:
             loop.until_done("validations", lambda: loop.validate(model, iteration))
-    return [(p.full_tensor() if loop.sharded else p).detach().contiguous() for p in optimizer.param_groups[0]["params"]]
+    return [(p.full_tensor() if loop.sharded else p).detach().cpu().contiguous() for p in optimizer.param_groups[0]["params"]]
 
 
 def main():
+    if DEVICE == "cuda":
+        torch.cuda.set_device(0)
     init_at_site(STORE)
-    mesh = init_device_mesh("cpu", (3, PER_SITE), mesh_dim_names=("sites", "shards"))
+    mesh = init_device_mesh(DEVICE, (3, PER_SITE), mesh_dim_names=("sites", "shards"))
     seeds = range(FIRST, FIRST + COUNT)
     for kind, seed in [*((FailingLoop, seed) for seed in seeds), *((QueueingLoop, seed) for seed in seeds if seed % 4 == 0)]:
         loop = kind(seed)

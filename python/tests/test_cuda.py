@@ -1,8 +1,12 @@
 """Tensors on a GPU. All the ranks share the machine's first."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 import torch
-from conftest import UNEQUAL, run_ranks, seats
+from conftest import PATIENT, UNEQUAL, run_ranks, seats
 from test_loops import run_loops
 from test_native import run_cases
 
@@ -44,3 +48,27 @@ def test_drawn_loops(lab, tmp_path, kind, in_site):
         return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", **IN_SITE[in_site](rank)}
 
     run_loops(lab, tmp_path, kind, seats(2), 1, 12, env=env)
+
+
+def test_drawn_loops_that_fail(lab, tmp_path):
+    def env(rank):
+        return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", "BRAID_JOB": tmp_path.name, **IN_SITE["native"](rank)}
+
+    run_ranks(lab, ["failing_loop_ranks.py", 1, 12, tmp_path / "store"], seats(2), patience=400, env=env)
+    assert len({hashes.read_text() for hashes in tmp_path.glob("store.*")}) == 1
+
+
+def test_models_are_those_of_nccl(lab, tmp_path):
+    def env(rank):
+        return {"NVIDIA_TF32_OVERRIDE": "0", **IN_SITE["native"](rank)}
+
+    run_ranks(lab, ["cuda_model_ranks.py", "cuda", tmp_path / "store"], {"east": [0, 0, 1, 1], "west": [0, 1]}, 400, env)
+
+
+@pytest.mark.parametrize("launch", ["reduce_scatter", "all_gather"])
+def test_a_rank_that_dies_owing_a_launch_ends_the_run(lab, launch):
+    """Its neighbour's kernel is by then waiting for it."""
+    command = [sys.executable, Path(__file__).with_name("cuda_death_ranks.py"), "cuda", launch]
+    ranks = lab.start_sites(command, {"east": [0, 0], "west": [0, 0]}, gpu=True, stdout=subprocess.PIPE)
+    assert all("trained" in rank.communicate(timeout=PATIENT)[0] and rank.returncode != 0 for rank in ranks)
+    assert ranks[1].returncode == 9

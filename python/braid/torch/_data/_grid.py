@@ -48,8 +48,9 @@ class Grid:
 
     def reduce_scatter(self, flat: Tensor, op: Reduction, landing: Landing) -> Tensor:
         """Returns this rank's share. Floats of 16 bits are rounded only after the last round."""
-        shares = flat.split(self._shares)
-        held = torch.cat([shares[member] for member in self._order])
+        shares, room = flat.split(self._shares), max(len(ranks) * counts[own] for ranks, own, counts in self._rounds)
+        beyond_tables = landing.take(flat, room + len(flat))[room:]
+        held = torch.cat([shares[member] for member in self._order], out=beyond_tables)
         for ranks, own, counts in self._rounds:
             sent, table = held.split(counts), landing.take(held, len(ranks) * counts[own]).view(len(ranks), counts[own])
             table[own] = sent[own]
@@ -59,8 +60,8 @@ class Grid:
 
     def all_gather(self, share: Tensor, landing: Landing) -> Tensor:
         """Returns all the shares, end to end."""
-        whole = held = landing.take(share, sum(self._shares))
-        swaps = []
+        whole, ordered = landing.take(share, 2 * sum(self._shares)).tensor_split(2)
+        held, swaps = whole, []
         for ranks, own, counts in self._rounds:
             parts = held.split(counts)
             held = parts[own]
@@ -69,7 +70,7 @@ class Grid:
         for swap in reversed(swaps):
             self._swap(*swap)
         shares = dict(zip(self._order, whole.split([self._shares[member] for member in self._order]), strict=True))
-        return torch.cat([shares[member] for member in range(len(shares))])
+        return torch.cat([shares[member] for member in range(len(shares))], out=ordered)
 
     def _swap(self, ranks: list[int], own: int, sent: Sequence[Tensor], received: Sequence[Tensor]) -> None:
         def addressed(parts: Sequence[Tensor]) -> list[tuple[int, Tensor]]:

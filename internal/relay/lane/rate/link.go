@@ -117,6 +117,7 @@ type Link struct {
 	lookedAt  time.Duration
 	mustered  int // see Muster
 
+	proof proof
 	loss  loss
 	flood flood
 	bloat bloat
@@ -130,7 +131,7 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	l := &Link{capacity: mesh.AssumedCapacity, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
-		l.peak = l.capacity
+		l.peak, l.proof.most = l.capacity, l.capacity
 		l.become(own)
 	}
 	if known.Shared() {
@@ -151,6 +152,9 @@ func (l *Link) Muster(lanes int) {
 
 // become changes the mode.
 func (l *Link) become(next mode) {
+	if l.mode == starting {
+		l.proof.most = l.capacity
+	}
 	switch {
 	case next == starting:
 		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
@@ -217,9 +221,15 @@ func (l *Link) Pace(width int) mesh.Pace {
 	batch := rate * batchTime.Seconds()
 	switch {
 	case l.Probing():
-		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
+		probing := max(rate, l.probe.Rate)
+		batch = probing * shortBatch.Seconds()
+		if l.part.many {
+			batch = max(batch, min(leastSample/2, probing*batchTime.Seconds()*3/4))
+		}
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
+	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet
+		batch = max(batch, min(leastSample, l.capacity*noQueue.Seconds()*3/4, rate*targetQueue.Seconds()/2))
 	}
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}
@@ -312,6 +322,7 @@ func (l *Link) learn(s sample) {
 	if l.trunk.Busy { // a rest says nothing against it
 		l.peak *= 1 - weight(s.span, longMemory)
 	}
+	l.proof.observe(l.loss.passed(s.sent, s.lost), s.span, l.trunk.Busy)
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
@@ -412,6 +423,7 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	case most >= mesh.SlotTime:
 		// A probe or a pulse that a bucket lets through shows nothing, and any more that probes have found was tokens.
 		l.peak, l.whole, l.bucketUntil = l.capacity, l.capacity, l.trunk.Clock+longMemory
+		l.proof.most = min(l.proof.most, l.capacity)
 	}
 }
 

@@ -8,11 +8,9 @@ from typing import Any
 
 import torch
 
-from ..._arrays import Bytes
 from ._collectives import Addends, Collective, Transfer, flatten
 from ._native import Teams
 from ._site import Channel
-from ._staging import copy_out
 
 Tensor = torch.Tensor
 
@@ -30,7 +28,6 @@ class Shares:
         # An average is scaled down first, by a power of two, so that its sum cannot overflow.
         self._scale = 0.5 ** self._site.size.bit_length() if addends.op == "avg" else 1.0
         self._rows = self._share = torch.empty(0, device="cpu")
-        self._results: Sequence[Bytes] = []
         self._work: Any = None
 
     def scatter(self) -> None:
@@ -53,17 +50,14 @@ class Shares:
             total = torch.where(total.isfinite(), mean, total)
         total = total.to(dtype)
         self._drain()  # the caller's stream may use the sum's memory again as soon as it is dropped
-        self._rows = self._share = total.new_empty(0)
-        return [Transfer("all_reduce", shard, shard.numel(), self._addends.fields) for shard in self._shards_of(total)]
+        self._rows, self._share = total.new_empty(0), total
+        return [Transfer("all_reduce", shard, shard.numel(), self._addends.fields) for shard in self._shards()]
 
-    def keep(self, results: Sequence[Bytes]) -> None:
-        """They wait in shared memory, which no other step uses until they have been gathered."""
-        self._results = results
+    def keep(self, arrived: Sequence[Tensor]) -> None:
+        for shard, result in zip(self._shards(), arrived, strict=True):
+            shard.copy_(result)
 
     def gather(self) -> None:
-        self._share = self._share.new_empty(self._shape[1:]).view(-1)
-        for shard, result in zip(self._shards_of(self._share), self._results, strict=True):
-            copy_out(result, shard)
         self._rows = self._share.new_empty(self._site.size * len(self._share))
         self._work = self._teams.of(self._addends.teams, self._rows.device).all_gather(self._rows, self._share)
         self._teams.gathers += 1
@@ -76,10 +70,10 @@ class Shares:
     def free(self) -> None:
         """No stream may be using its tensors, or the sum's."""
         self._rows = self._share = torch.empty(0, device="cpu")
-        self._addends, self._results = replace(self._addends, tensors=[]), []
+        self._addends = replace(self._addends, tensors=[])
 
-    def _shards_of(self, share: Tensor) -> list[Tensor]:
-        return [row[: self._lengths[i]] for row, i in zip(share.view(self._shape[1:]), self._site.mine, strict=False)]
+    def _shards(self) -> list[Tensor]:
+        return [row[: self._lengths[i]] for row, i in zip(self._share.view(self._shape[1:]), self._site.mine, strict=False)]
 
     def _finish_launch(self) -> None:
         work, self._work = self._work, None

@@ -8,7 +8,6 @@ once that stream has drained. The caller may therefore use any stream, before an
 
 from __future__ import annotations
 
-import threading
 import weakref
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -23,7 +22,6 @@ Tensor = torch.Tensor
 
 _PORTABLE = 1  # cudaHostRegisterPortable: the pages are pinned for every GPU
 _pinned: dict[int, int] = {}  # bytes, by address
-_pinning = threading.Lock()
 
 
 def raw(tensor: Tensor) -> Tensor:
@@ -62,13 +60,12 @@ def _pin(data: Bytes) -> None:
         return
     segment = data.base if isinstance(data.base, np.ndarray) else data
     address = segment.ctypes.data
-    with _pinning:
-        if address in _pinned:
-            return
-        failure = int(torch.cuda.cudart().cudaHostRegister(address, segment.nbytes, _PORTABLE))
-        if failure:
-            raise MemoryError(f"cannot pin {segment.nbytes} bytes (CUDA error {failure}): free memory, or raise ulimit -l")
-        _pinned[address] = segment.nbytes
+    if address in _pinned:
+        return
+    failure = int(torch.cuda.cudart().cudaHostRegister(address, segment.nbytes, _PORTABLE))
+    if failure:
+        raise MemoryError(f"cannot pin {segment.nbytes} bytes (CUDA error {failure}): free memory, or raise ulimit -l")
+    _pinned[address] = segment.nbytes
     weakref.finalize(segment, _unpin, address).atexit = False
 
 
@@ -146,13 +143,6 @@ def copy_in(source: Tensor, shared: Bytes, pieces: Sequence[tuple[int, int]]) ->
     for event in copied:
         event.synchronize()
         yield
-
-
-def copy_out(shared: Bytes, target: Tensor) -> None:
-    """Copy shared memory to a flat tensor. On a GPU that is only queued."""
-    if target.is_cuda:
-        _pin(shared)
-    raw(target).copy_(tensor_of(shared, torch.uint8), non_blocking=True)
 
 
 class Arrival:

@@ -502,10 +502,11 @@ class Pipeline:
         """The receiver goes on at once, as the caller may want later results before it wants this."""
         stage = Stage.OVER
         try:
-            in_place = [replace(transfer, device=torch.device("cpu")) for transfer in launched]
-            if self._arrivals(operation.attempt, in_place, outputs is not None) is None:
-                return
-            launch.shares.keep([transfer.handle.shared for transfer in launched])
+            with self._receiver_streams.after(operation.ready):
+                arrived = self._arrivals(operation.attempt, launched, outputs is not None)
+                if arrived is None:
+                    return
+                launch.shares.keep(arrived)
             self._gatherer = self._gatherer or Worker("braid-gatherer")
             gather = self._guard, operation.attempt, self._write_gathered, operation, outputs, launch
             launch.when_gathering = functools.partial(self._gatherer.submit, self._gather, launch, *gather)

@@ -51,6 +51,31 @@ The limit is 1.15. On uneven links detours cost more, by design. Sites of unequa
 
 ## Send
 
-A send is a stream, which already follows the controller's routes. On three sites of 200 Mbit/s, 64 MB take 1.96 s with the dial: 1.42 of the round trip and the two paths' time.
-On Larkspur at 1/100, 30 MB take 2.4 times the floor, **which misses 1.5**. We guessed at the stream's windows, but four times the credit and no limit on reordering changed nothing.
-The trace shows that it uses four paths of one or two links, one of them by fits, where the floor also needs those of three. That is not mended.
+A send is a stream, which follows the controller's routes. On Larkspur at 1/100, even 100 MB took up to 2.2 times the floor. We first guessed at the stream's windows, but more credit and no limit on reordering changed nothing.
+
+The plan did list the long paths, and nothing was ever in flight on them. The last chunks of a burst avoid a path that would deliver them later than waiting for a short one. A stream held at most 1 MiB that it had not sent,
+50 ms of its rate, and an agent writes in small pieces. So its burst always seemed about to end. Once it held more, the two windows that had been cleared became the limit.
+
+| Virtual, over the floor, dial included; four pairs, six calls each | 100 MB | 30 MB |
+| --- | --- | --- |
+| before | 1.49 to 2.21 | 1.92 to 2.40 |
+| 64 MB of credit, and no limit on reordering | 1.41 to 2.17 | |
+| it holds 8 MB | 1.46 to 2.08 | 2.01 to 2.85 |
+| it holds 0.5 s of its rate | 1.38 to 1.67 | 1.89 to 2.01 |
+| and may be 1 s ahead of a gap, not 0.5 | 1.25 to 1.42 | 1.66 to 1.94 |
+| and its window opens sooner | 1.24 to 1.35 | 1.66 to 1.75 |
+| **and it holds 0.3 s** | 1.21 to 1.35 | 1.42 to 1.73 |
+
+On another stretch of the traces, six pairs' 100 MB went from between 1.38 and 2.07 to between **1.19 and 1.40**; on `steady.json` from 1.40 to 2.44, to 1.22 to 1.44. The limit is 1.5.
+It is **still missed** on `gusty.json` (1.43 to 1.79, from 1.68 to 2.03), and at 30 MB (1.40 to 2.00), whose floor is about a second and leaves out every delay.
+
+| Real processes, on a busy machine; the ranges of three runs in turn | before | after |
+| --- | --- | --- |
+| three sites of 200 Mbit/s, 64 MB on an open stream; a round trip and two paths take 1.38 s | 2.06 to 2.16 s | 1.54 to 1.56 s: **1.12** |
+| the first message, with its dial, on links that nothing has used | 2.67 to 2.86 | 2.20 to 2.22: **1.60** |
+| Larkspur at 1/100, 100 MB on an open stream | 7.84 to 9.04 | 4.40 to 5.32 |
+| the first | 10.6 to 10.8 | 6.12 to 6.25 |
+
+Two forms were dropped. Allowing any stream its own second of reordering, lone or not, saved a rule, but sixteen streams on `head-of-line.json`'s links at 1/8 then held 38 MB out of order, not 25 (means of eight peaks).
+With the rule it is 13.5 against 13.9, over 24 bursts. 4,000 streams at 1/20 end 7% sooner, and their mean peak has doubled, to 9.5 MB; the highest is 18 against 17.
+And opening every stream's window faster left one of 36 on a crowded thin chain with nothing for a minute. So only a reader that is fast gets the head start.

@@ -13,4 +13,6 @@ A setting that brought NCCL back was removed, once it had been seen to hang.
 **Cost.** Ranks of a site that hold the same gradient now add it on CPUs, and move it twice over TCP: a shard each under HSDP, and all of it under DDP. A site of one row pays nothing.
 Two sites of two ranks reduced 268 MB in 0.62 s against 0.49 (medians of five). They shared one GPU, so NCCL went over sockets; against NVLink the loss will be larger.
 
+Gradients have since gone back to NCCL, [launched by the caller](../inside-a-site.md).
+
 **Test.** `only_the_caller_launches_nccl` in `place_ranks.py`, with Gloo standing in.

@@ -14,6 +14,7 @@ On a GPU it is the guard's sum of weighted words, in chunks of 4 MB, and stays o
 | The guard's weighted words, in chunks of 4 MB | 0.8 |
 | The same in chunks of 256 kB, which would take a GPU 16 times the launches | 5.1 |
 | A dot product of 64-bit words. Two changes of sign can cancel in it | 16 |
+| That for each row of 4 KiB, and a CRC of those and of the signs (f00be76e). An independent check set two zeros to 2.0, which it missed in 610 trials of 5,000. Undone | three times CRC-32's |
 | **CRC-32** | **5.3** |
 
 **Cost.** On one core of a busy machine, 0.24 s for 1 GB in 8 tensors, 33 ms for 157 MB in 300, and 0.1 ms for 10 small ones. Not timed on a GPU.

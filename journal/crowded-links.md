@@ -67,7 +67,7 @@ With it each had at least a chunk, and all had 0.80 to 0.82. It is not fair: the
 
 On the chain, control frames are still dropped, so jobs with a patience of 2 s abort again and again. The simulated runs had no elastic job.
 On real processes the jobs' states took 150 to 350 kB/s of a link, against about 140 simulated, and averaged up to 1.2 kB each, against 280 bytes.
-By reading, that is the elastic job: each delegate repeats the whole record, with every seat, to every other. Leaving it out for a peer that has it is the next thing to try.
+By reading, that is the elastic job: each delegate repeats the whole record, with every seat, to every other. The seats are now left out for a peer that has them (`commit/brief.go`), which took a notice among fifteen members from 582 bytes to 216. These runs were not repeated with that.
 How much is owed to the busy machine is not known. TCP lanes were not studied.
 
 A star whose only hub relay is stopped for 95 ms in 100 did not stall in the simulator: each of ten jobs committed every 15 s, beside twenty streams. The simulator charges nothing for work, so the stall on real processes may be a plain lack of CPU.

@@ -40,7 +40,11 @@ The second would be the faster, by the time to fetch one result.
 
 On three sites in the lab, with a sync of 0.40 s and a grace of 0.5 s, a site that was 8 s late made one step take 1.11 s, where it would have waited the 8 s. The next three took 0.41 to 0.47 s without it.
 
+On `sixteen.json`, simulated, a late site costs its step 1.4 s with a grace of 1 s. A trial, as for a silent site, could save at most the 0.4 s of the change of view, and was not built.
+
 ## The judge
 
 `TestGraceSeeds` is `TestElasticSeeds` with a grace and hosts that dawdle, and in a third of its runs no fault. It checks every result against the inputs of the members, at the late site too.
 From the times at which callers sealed, it demands that a site which is left out was late by the grace. With no fault, none may fetch a state.
+
+`braid lab chaos --grace` does the like on real processes. Its judge must excuse a site that was late, so the grace is a flag: given to every third seed, it had weakened those. Seeds 7001 to 7008 broke no promise in 254 faults.

@@ -10,5 +10,6 @@
 **Fix.** A rival that seems the younger, but whose answer cannot prove it, gets a fresh challenge, up to eight times. Trusting its quickest hello instead would let a frozen process's stale one dismiss its true successor.
 
 **Left.** Over a round trip that is longer than the gap between their ages, and with a gap of over half a second, the believed process still wins.
+And both can still be told to stop. In seed 5050284 on 46280149 they started 264 ms apart, and their only peer was itself two processes in turn. We infer that each of those chose differently. No step was wrong.
 
 **Test.** `TestARivalIsNotDismissedByItsAnswerToAnOldChallenge` in `internal/host/transport`.

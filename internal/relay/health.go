@@ -189,7 +189,7 @@ func (r *Relay) hostSubject(c *Client) mesh.Subject {
 // weighHost joins what the relay sees of a host's connection to what the host says of its own.
 func (r *Relay) weighHost(now time.Time, c *Client) {
 	wait, choked := access.Backlog(c.port)
-	choked = choked && r.health.examiner.Clear() && !r.Sick()
+	choked = choked && r.health.examiner.Clear() && !r.health.examiner.Unanswered(now) && !r.Sick()
 	if now.Sub(c.workAt) < workLife {
 		wait, choked = max(wait, c.ownLag.Wait), choked || c.ownLag.Choked
 	}

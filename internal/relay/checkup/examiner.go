@@ -124,6 +124,13 @@ func (e *Examiner) Patients() []*Patient { return e.patients }
 // Clear reports whether the examiner's own network is keeping up.
 func (e *Examiner) Clear() bool { return e.first < clearWithin }
 
+// Unanswered reports whether a question has gone some time with no answer, though a sibling is alive.
+// The examiner's own network may then have fallen ill, which Clear shows only once an answer comes.
+func (e *Examiner) Unanswered(now time.Time) bool {
+	r := e.round(e.answered + 1)
+	return r != nil && now.Sub(r.sent) > busyEvery && slices.ContainsFunc(e.patients, func(p *Patient) bool { return !p.Silent(now) })
+}
+
 func (e *Examiner) crowded(now time.Time) bool { return now.Sub(e.stalledAt) < crowdedMemory }
 
 // Deadline returns when Tick is next due.

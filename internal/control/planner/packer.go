@@ -53,7 +53,7 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 	mix, rate := p.fastest, g.rateOf(p.fastest)
 	if correct {
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
-		mix = p.findCorrected(g, g.forgive(net, g.queued(net, w.tree), bytes, rate), bytes, rate, &budget)
+		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
 	}
 	if p.ring == nil || (job.Outstanding == 0 && !w.collective) { // a step keeps its order
 		p.ring = orderRing(net, p.sites, p.ring)
@@ -103,32 +103,6 @@ func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
 	}
 	for row, capacity := range lim.capacity { // an uplink has the mean delay of its links
 		queued[row] = queued[row]/(capacity*lim.unit) + delayWeight*delayed[row]/width[row]
-	}
-	return queued
-}
-
-// forgive takes off the backlog that no forest can make up for. Every site receives each byte, so one that is behind
-// stays so. Its rows would set all prices, and leave the mix free to overload other sites.
-func (g *jobGraph) forgive(net *network, queued []float64, bytes, rate float64) []float64 {
-	if g.nodes() <= mostForSimplex {
-		return queued
-	}
-	lim, level := &g.limits, g.typical(queued)+bytes/rate
-	for to := range net.sites {
-		var rows []int
-		var width, backlog float64
-		for from := range net.sites {
-			if own := lim.rowsOf[net.link(from, to)]; own != nil {
-				capacity := lim.capacity[own[0]] * lim.unit
-				rows, width, backlog = append(rows, own[0]), width+capacity, backlog+queued[own[0]]*capacity
-			}
-		}
-		for _, row := range rows {
-			queued[row] = max(queued[row]-max((backlog+bytes)/width-level, 0), 0)
-		}
-	}
-	for row := lim.links; row < len(queued); row++ {
-		queued[row] = max(min(queued[row], level-bytes/(lim.capacity[row]*lim.unit)), 0)
 	}
 	return queued
 }

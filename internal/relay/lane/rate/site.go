@@ -112,7 +112,7 @@ func excused(queue time.Duration, uplink float64, long time.Duration) time.Durat
 }
 
 // awaitsSiblings takes a sample that took span to arrive, and reports whether its queue may yet prove an uplink's. A link meets
-// that long before the table shows it, and would take its part of the uplink for its own capacity. One that has collapsed does not wait.
+// that long before the table shows it, and would take its part of the uplink for its own capacity. One that has collapsed, or is nearly full itself, does not wait.
 func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) bool {
 	const patience, collapsed = 3 * newsTime / 2, 0.6
 	if l.queue < l.part.queue+targetQueue/2 {
@@ -121,7 +121,8 @@ func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) boo
 		l.alone = min(l.alone+s.span, 2*patience)
 	}
 	keepsUp := l.loss.passed(s.sent, s.lost)*s.span.Seconds() > collapsed*s.sent*span.Seconds()
-	return l.part.pressed && l.alone < patience && keepsUp && (!overflowed || l.longQueue()) && !l.pulsing()
+	roomy := s.sent < slowedShare*l.capacity*s.span.Seconds()
+	return l.part.pressed && roomy && l.alone < patience && keepsUp && (!overflowed || l.longQueue()) && !l.pulsing()
 }
 
 // allotted returns the link's part of its uplinks, corrected by the queue that it has met since the table's news of theirs.

@@ -200,7 +200,7 @@ func (l *Link) learnProbe(s *slot) {
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
 	case !filled && l.mode != starting:
-		l.setCapacity(max(l.capacity, l.proof.bound(rate, l.hasBucket())))
+		l.setCapacity(max(l.capacity, l.credible(rate)))
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))
 	case l.mode == starting:

@@ -24,10 +24,11 @@ func (p *proof) observe(passed float64, span time.Duration, busy bool) {
 	p.most = max(p.most, p.flow)
 }
 
-// bound returns how much to believe of the rate of a probe that was not slowed.
-func (p *proof) bound(rate float64, hasBucket bool) float64 {
-	if hasBucket {
-		return min(rate, max(p.most, mostGain*leastPulsing))
+// credible returns how much to believe of the rate of a probe that was not slowed.
+func (l *Link) credible(rate float64) float64 {
+	if l.hasBucket() {
+		return min(rate, max(l.proof.most, mostGain*leastPulsing))
 	}
-	return min(rate, max(proofGain*p.most, mesh.AssumedCapacity))
+	// One bad lane can spoil a link's first measure, and work would take many steps to show a quarter of what its trunk was sized for.
+	return min(rate, max(proofGain*l.proof.most, mesh.AssumedCapacity, l.trunk.Sized/4))
 }

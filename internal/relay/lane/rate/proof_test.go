@@ -42,3 +42,13 @@ func TestALongProbeIsNotInflatedByALaneThatReportsLate(t *gotest.T) {
 		t.Errorf("it found %.2f of the link; filled: %v", ratio, filled)
 	}
 }
+
+func TestProbesRaiseALinkThatWasFirstFoundFarBelowItsTrunksSize(t *gotest.T) {
+	f := (&fluid{capacity: 20e6, depth: 50 * ms, sized: 1e9}).start()
+	f.run(3*time.Second, true)
+	f.capacity = 400e6
+	f.rest()
+	if f.Link.capacity < 35e6 {
+		t.Errorf("it believes in only %.0f bytes a second", f.Link.capacity)
+	}
+}

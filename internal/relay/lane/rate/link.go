@@ -28,6 +28,8 @@ const (
 	longMemory     = time.Minute
 	// A link is fed if the lanes sent fedShare of what they were allowed.
 	fedShare = 0.7
+	// Haste grows only while they use pressedShare of it. Otherwise it would be untried, and the next burst of work would overflow.
+	pressedShare = 0.9
 	// It is at rest if they sent less than restShare.
 	restShare = 0.1
 
@@ -221,9 +223,15 @@ func (l *Link) Pace(width int) mesh.Pace {
 	batch := rate * batchTime.Seconds()
 	switch {
 	case l.Probing():
-		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
+		probing := max(rate, l.probe.Rate)
+		batch = probing * shortBatch.Seconds()
+		if l.part.many {
+			batch = max(batch, min(leastSample/2, probing*batchTime.Seconds()*3/4))
+		}
 	case l.shallow(), l.pulsing():
 		batch = rate * shortBatch.Seconds()
+	case l.part.allowed > 0: // a small part of an uplink would cost a write, a wake and a read for each packet
+		batch = max(batch, min(leastSample, l.capacity*noQueue.Seconds()*3/4, rate*targetQueue.Seconds()/2))
 	}
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}
@@ -240,7 +248,8 @@ func (l *Link) Pace(width int) mesh.Pace {
 func (l *Link) gain() float64 {
 	target, now := targetQueue, l.trunk.Clock
 	trips := float64(l.calm) / float64(l.feedbackTime())
-	haste := deepHaste * math.Exp2(trips)
+	// If the link is full after all, the first round adds no more than the target to its queue.
+	haste := deepHaste*(math.Exp2(trips)-1) + min(deepHaste, float64(targetQueue)/float64(l.feedbackTime()))
 	switch {
 	case l.mode == shared && l.share.vacant < 2:
 		target, haste = 0, 0
@@ -391,7 +400,7 @@ func (l *Link) learnSpare(s sample, span time.Duration) {
 	l.settled = l.settled && l.unused < mostBucket
 
 	l.calm, l.averaged = max(l.calm-s.span, 0), 0
-	if s.fed() && l.empty() && !s.held {
+	if s.sent >= pressedShare*s.ordered && l.empty() && !s.held {
 		l.calm += 2 * s.span
 	}
 }

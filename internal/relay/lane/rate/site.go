@@ -26,6 +26,7 @@ type part struct {
 	allowed float64       // 0 if they are no limit
 	even    float64       // what it would have of them if all links had like work
 	queue   time.Duration // theirs, which its packets meet too
+	many    bool          // so many links share them that probes of single packets would use up a machine
 	pressed bool          // one of them is so loaded that it may have a queue of which the table has yet to tell
 }
 
@@ -69,6 +70,7 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 		l.part.allowed = rates[to] / cmp.Or(l.yield, mesh.ChunkShare)
 		l.part.queue = excused(waits[site].out, row.Uplink.Out, s.out.queued) + excused(waits[to].in, table[to].Uplink.In, s.far[to])
 		l.part.pressed = busy && (pressed.Has(mesh.Site(to)) || presses(s.out.quick, row.Uplink.Out) || (l.part.allowed > 0 && l.part.allowed < l.capacity))
+		l.part.many = len(links) > sureWitnesses
 		if !busy {
 			l.part.even = restUse * l.part.allowed
 		}
@@ -110,7 +112,7 @@ func excused(queue time.Duration, uplink float64, long time.Duration) time.Durat
 }
 
 // awaitsSiblings takes a sample that took span to arrive, and reports whether its queue may yet prove an uplink's. A link meets
-// that long before the table shows it, and would take its part of the uplink for its own capacity. One that has collapsed does not wait.
+// that long before the table shows it, and would take its part of the uplink for its own capacity. One that has collapsed, or is nearly full itself, does not wait.
 func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) bool {
 	const patience, collapsed = 3 * newsTime / 2, 0.6
 	if l.queue < l.part.queue+targetQueue/2 {
@@ -119,7 +121,8 @@ func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) boo
 		l.alone = min(l.alone+s.span, 2*patience)
 	}
 	keepsUp := l.loss.passed(s.sent, s.lost)*s.span.Seconds() > collapsed*s.sent*span.Seconds()
-	return l.part.pressed && l.alone < patience && keepsUp && (!overflowed || l.longQueue()) && !l.pulsing()
+	roomy := s.sent < slowedShare*l.capacity*s.span.Seconds()
+	return l.part.pressed && roomy && l.alone < patience && keepsUp && (!overflowed || l.longQueue()) && !l.pulsing()
 }
 
 // allotted returns the link's part of its uplinks, corrected by the queue that it has met since the table's news of theirs.

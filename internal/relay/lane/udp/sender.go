@@ -35,10 +35,14 @@ const (
 	maxStalls = 4
 	// A lane that is lane.Slow tries no larger packets, which would cost more than they save. It gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
 	controlLife = 4 * time.Second
-	// And it sends no parity unless it loses slowLoss.
+	// And it sends no parity unless it loses slowLoss; nor does one that is crowded or thronged.
 	slowLoss = 0.05
+	// No lane gives gossip parity unless it loses gossipLoss.
+	gossipLoss = 0.02
 	// throngLife is how long a lane stays thrifty after control frames have filled it.
 	throngLife = time.Second
+	// Packets that meet a queue longer than overfull are likely to need repairs.
+	overfull = 75 * time.Millisecond
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
@@ -331,6 +335,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 		margin = s.spell.margin(s.now)
 	}
 	switch {
+	case f.control && frame.Kind() == wire.KindGossip && s.rate.Loss() < gossipLoss: // the next replaces it
 	case (s.crowded || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
@@ -500,6 +505,7 @@ func (s *Sender) report(now time.Time) {
 	state := s.rate.State()
 	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
+	state.Mending = s.repairs.Len() > 0 || (s.rate.Queue() > overfull && s.inFlight > wire.ChunkSize)
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)

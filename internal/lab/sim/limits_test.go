@@ -21,6 +21,19 @@ func TestARingOfOneWayLinksIsAPath(t *testing.T) {
 	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 1000))
 }
 
+func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) {
+	known.Issue(t, "left-out-site-gives-up-its-state", "the job was lost, though every part")
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	s.kill(s.hostAt[1][0])
+	s.start(s.hostAt[1][0])
+	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(1) })
+	s.kill(s.hostAt[0][1])
+	s.start(s.hostAt[0][1])
+	s.wait(10 * time.Second)
+	s.expect(j.tally.Lost == 0, "the job was lost, though every part had a host that lived")
+}
+
 // Every part of the state is still held, by the hosts of its group at other sites.
 func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite(t *testing.T) {
 	s := begin(t, cluster(2, 1, 3))

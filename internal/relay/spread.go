@@ -9,10 +9,17 @@ import (
 )
 
 // A lead sends each neighbour its own row, and another site's only if the neighbour does not get that from its author.
-// Twice a second every lead that has such a row sends it. In between, only the two with the shortest detours do.
+// The two leads with the shortest detours pass on each version of such a row. Twice a second a few others send it too, in turn.
 
 const (
-	forwarders = 2
+	forwarders, spareForwarders = 2, 8
+	// Under load, rounds of gossip keep to uplinkShare of the smallest uplink, if that leaves one in every longestRound.
+	uplinkShare  = 0.01
+	longestRound = 3 * access.BusyPeriod
+	// At rest each probe's result hurries one. They are then restFrame apart for each site.
+	restFrame = 4 * time.Millisecond
+	// A lead may be so many rounds ahead of either.
+	roundsAhead = 3
 	// A site's gossip is overdue after these, under load and at rest.
 	overdueBusy = 5 * access.BusyPeriod
 	overdueIdle = access.IdlePeriod * 3 / 2
@@ -20,10 +27,14 @@ const (
 
 // spread is what a lead has yet to pass on.
 type spread struct {
-	news     mesh.SiteSet // the rows that have changed since it last gossiped
-	fullAt   time.Time    // when it last sent all that its neighbours lack
-	idleAt   time.Time    // when it last gossiped at rest
-	excerpts []byte       // scratch
+	news      mesh.SiteSet // the rows that have changed since it last gossiped
+	fullAt    time.Time    // when it last sent all that its neighbours lack
+	idleAt    time.Time    // when it last gossiped at rest
+	ahead     float64      // the rounds that it has sent early
+	countedAt time.Time
+	turn      int          // counts the full rounds
+	greeted   mesh.SiteSet // the neighbours that have had a round since their links came up
+	excerpts  []byte       // scratch
 }
 
 // unheard returns the sites whose gossip is overdue.
@@ -45,22 +56,57 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 	if !r.site.busy {
 		s.idleAt = now
 	}
-	full := !r.site.busy || now.Sub(s.fullAt) >= access.IdlePeriod-access.BusyPeriod
-	if full {
-		s.fullAt = now
+	cost := r.roundTime(table, len(rows[r.cfg.Site]))
+	s.ahead, s.countedAt = max(s.ahead-float64(now.Sub(s.countedAt))/float64(cost+1), 0), now
+	if s.ahead > roundsAhead {
+		r.reportBy(now.Add(cost))
+		return
 	}
+	s.ahead++
+	full := now.Sub(s.fullAt) >= access.IdlePeriod-access.BusyPeriod
+	if full {
+		s.fullAt, s.turn, s.news = now, s.turn+1, mesh.Below(len(table))
+	}
+	greeted, turns := s.greeted, (len(table)*len(table)-1)/(spareForwarders*spareForwarders)+1
+	s.greeted = 0
 	for to := range mesh.Site(len(table)) {
 		if !table[r.cfg.Site].Links[to].Up {
 			continue
 		}
-		sent := lacks(table, to).With(to) // by its own row it tells how well it is heard
-		if !full {
-			sent = r.nearest(table, lacks(table, to)&s.news, to)
+		s.greeted = s.greeted.With(to)
+		sent := lacks(table, to)
+		if inTurn := full && (s.turn+int(r.cfg.Site+to))%turns == 0; greeted.Has(to) && !inTurn {
+			sent = r.nearest(table, sent&s.news, to)
+		}
+		if full || !r.site.busy {
+			sent = sent.With(to) // by its own row it tells how well it is heard
 		}
 		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
 		r.gossip(now, to, s.excerpts)
 	}
 	s.news = 0
+}
+
+// roundTime returns the mean time to leave between rounds, given the size of a row.
+func (r *Relay) roundTime(table mesh.Table, size int) time.Duration {
+	if !r.site.busy {
+		return time.Duration(len(table)) * restFrame
+	}
+	var seconds float64
+	for i := range table {
+		if in := table[i].Uplink.In; in > 0 {
+			seconds = max(seconds, float64((len(table)-1)*size)/(uplinkShare*in))
+		}
+	}
+	return time.Duration(min(seconds*float64(time.Second), float64(longestRound)))
+}
+
+// reportBy brings the next bulletin forward, at rest.
+func (r *Relay) reportBy(at time.Time) {
+	if s := &r.site; !s.busy {
+		s.reported = minTime(s.reported, at.Add(-access.IdlePeriod))
+		r.tickBy(at)
+	}
 }
 
 // lacks returns the other sites whose rows a site may not get from their authors.

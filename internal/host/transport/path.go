@@ -43,6 +43,7 @@ type path struct {
 	// From the table and the plan.
 	rtt      time.Duration // with no queues
 	delay    time.Duration // one way, with the present queues
+	held     time.Duration // the part of that delay which every other path would have too
 	backlog  time.Duration // to send what endpoints already have for its links
 	capacity float64       // of its narrowest link
 	back     float64       // and of the narrowest in the other direction
@@ -78,6 +79,7 @@ func (p *path) survey(table mesh.Table, crowds *crowds, hosts int) {
 		p.share = min(p.share, l.Capacity/float64(max(crowds.pairs[p.sites[i-1]][p.sites[i]], 1)))
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}
+	p.held = p.heldFor(table)
 	// Unplanned, it asks for less than a planned path would.
 	p.rate = p.capacity / float64(2*hosts)
 }
@@ -101,7 +103,7 @@ func (p *path) firstWindow() float64 {
 }
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
-func (p *path) jammed() bool { return p.delay-p.rtt/2 > jamTime }
+func (p *path) jammed() bool { return p.delay-p.held-p.rtt/2 > jamTime }
 
 // clear reports whether the path could take a chunk without jamming. Where all links
 // are so slow that one chunk does, it would be rescued from each in turn, for ever.

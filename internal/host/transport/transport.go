@@ -169,9 +169,10 @@ type Transport struct {
 	onReplaced  []func(time.Time)
 	handlers    [types]Handler
 	peers       map[mesh.Host]*peer
-	attended    []*peer // those that need hellos or keep-alives
-	acking      []*peer // those that are owed acknowledgements
-	scouted     []*peer // those whose ways are being checked
+	attended    []*peer   // those that need hellos or keep-alives
+	busySince   time.Time // when the table began to show work; zero at rest
+	acking      []*peer   // those that are owed acknowledgements
+	scouted     []*peer   // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
 	crowds      crowds
@@ -185,6 +186,7 @@ type Transport struct {
 	stale      bool // routes must be recomputed
 	changes    uint64
 	ticked     time.Time
+	surgeUntil time.Time
 	graceUntil time.Time // no flight times out before this
 	deadline   time.Time
 }
@@ -301,6 +303,7 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 			t.dirty = true
 		case wire.KindBulletin, wire.KindPlan:
 			t.stale = true
+			t.noteWork(now)
 		}
 	}
 	switch verdict {

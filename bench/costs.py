@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints what a GB costs relays and hosts, and how fast one of each can go.
+"""Prints what a GB costs relays, hosts and the emulator, and how fast one relay and one host can go.
 
 Given two binaries, it runs them alternately, each in its own lab, and prints the second's median over the first's.
 Every run leaves out its first step, in which links are still being measured. Exits 1 if a step is not verified.
@@ -61,7 +61,8 @@ def run(braid: Path, shape: Shape, steps: int) -> Figures:
         counted = json.loads(report.read_text())["steps"][1:]
     gigabytes = sum(shape.unshaped_bytes or step["wan_bytes"] for step in counted) / 1e9
     seconds = mean(step.get("sync_s") or step["streams_s"] for step in counted)
-    found = {f"{role}s' CPU-s/GB": sum(step["cpu_s"][role] for step in counted) / gigabytes for role in ("relay", "host")}
+    roles = {"relay": "relays'", "host": "hosts'"} | ({} if shape.unshaped_bytes else {"emulator": "emulator's"})
+    found = {f"{whose} CPU-s/GB": sum(step["cpu_s"][role] for step in counted) / gigabytes for role, whose in roles.items()}
     if shape.unshaped_bytes:
         return found | {"Gbit/s": 8e-9 * shape.unshaped_bytes / shape.ways / seconds}
     return found | {"sync, s": seconds}
@@ -81,7 +82,7 @@ def main() -> None:
             runs = [[figures[figure] for figures in of_binary] for of_binary in zip(*rounds)]
             ratios = [f"{median(later) / median(runs[0]):.2f} x" for later in runs[1:]]
             columns = [" ".join(f"{v:.2f}" for v in values) for values in runs]
-            print(f"{name:8}{figure:18}", " | ".join(columns + ratios), flush=True)
+            print(f"{name:8}{figure:20}", " | ".join(columns + ratios), flush=True)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ const (
 	patience = 250 * time.Millisecond
 	// QueueTime is the work that all clients together keep queued at a lane:
 	// enough to ride out their scheduling, little enough to choose paths late.
-	QueueTime = 50 * time.Millisecond
+	QueueTime = 25 * time.Millisecond
 	// Crawl is the bytes a second below which one chunk takes a link seconds.
 	Crawl = wire.ChunkSize / 2
 	// maxQueue is less than that on a lane of over 2.7 Gbit/s. It is half of what a relay

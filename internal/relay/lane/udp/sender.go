@@ -17,7 +17,7 @@ const (
 	MaxBatch    = 65000
 	maxSegments = 64
 	// catchUp is how much lateness of its own timer the sender makes up for.
-	catchUp = 25 * time.Millisecond
+	catchUp = 10 * time.Millisecond
 	// Bounds on the frames that have not been acknowledged.
 	maxHeld  = 96 << 20
 	maxSpan  = replayWindow / 2

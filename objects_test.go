@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,6 +112,16 @@ func (w *watched) Close() error {
 	return nil
 }
 
+type counted struct {
+	memory
+	written atomic.Int64
+}
+
+func (c *counted) WriteAt(p []byte, offset int64) (int, error) {
+	c.written.Add(int64(len(p)))
+	return c.memory.WriteAt(p, offset)
+}
+
 func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		a, b := s.bootForObjects(0), s.bootForObjects(1)
@@ -120,13 +131,16 @@ func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing
 			time.AfterFunc(3*objectPatience, func() { s.split() })
 		}}
 		s.succeeds(a.PublishFrom("weights", 40, data, data.Size()))
-		got, tries := make(memory, data.Size()), 0
+		got, tries := &counted{memory: make(memory, data.Size())}, 0
 		_, err := from.NextInto(s.Context(), func(int64) (Storage, error) {
 			tries++
 			return got, nil
 		})
-		if err != nil || tries != 1 || !bytes.Equal(got, versionOf(40)) {
+		if err != nil || tries != 1 || !bytes.Equal(got.memory, versionOf(40)) {
 			s.Errorf("it began %d times, and ended with %v", tries, err)
+		}
+		if got.written.Load() != data.Size() || data.read.Load() >= 2*data.Size() {
+			s.Errorf("for %d bytes, %d were read and %d written", data.Size(), data.read.Load(), got.written.Load())
 		}
 		a.Withdraw("weights")
 		s.until("the data is let go", data.closed.Load)
@@ -247,6 +261,7 @@ func TestACopyStaysWithinTheOfferedFolder(t *testing.T) {
 		for path, want := range map[string]string{"in/../out/": "upwards", outer + "/out/": "offered folder", "in/link/": "link", "out": "no folder named", "in/d": "is a folder"} {
 			s.failsWith(a.Copy(s.Context(), source, "f", targets(path, "b"), CopyOptions{}), want)
 		}
+		s.failsWith(a.Copy(s.Context(), source, ".", targets("in/link", "b"), CopyOptions{}), "link is a link there")
 		for _, path := range []string{"in", "in/d/", "in/new/name"} {
 			s.succeeds(a.Copy(s.Context(), source, "f", targets(path, "b"), CopyOptions{}))
 		}
@@ -265,6 +280,22 @@ func TestAFileThatChangesMeanwhileLeavesTheOldOneInPlace(t *testing.T) {
 		}
 		s.succeeds(a.Copy(s.Context(), changing, "f", targets("in", "b"), CopyOptions{}))
 		s.holds(in, files{"f": string(noise(2, 3e6+1))})
+	})
+}
+
+func TestAFileThatChangesThroughAMappingIsNotCopiedTorn(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		const size = 3e6
+		source := s.folderOf(files{"f": string(noise(1, size))})
+		f, err := os.OpenFile(source+"/f", os.O_RDWR, 0)
+		s.succeeds(err)
+		mapped, err := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_WRITE, syscall.MAP_SHARED)
+		s.succeeds(errors.Join(err, f.Close()))
+		s.Cleanup(func() { syscall.Munmap(mapped) })
+		clear(mapped) // only the first store to a page moves the file's times
+		s.offering(1, s.TempDir())
+		changing := eventful{os.DirFS(source), new(atomic.Int64), 30, func() { copy(mapped, noise(2, size)) }}
+		s.failsWith(s.bootForObjects(0).Copy(s.Context(), changing, "f", targets("in", "b"), CopyOptions{}), "changed while it was being")
 	})
 }
 

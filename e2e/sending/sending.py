@@ -1,8 +1,8 @@
 """Large objects on real processes and emulated links: how fast they go, what they cost a step, and whether faults spoil them.
 
-    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 beside:5 chaos:40
+    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 chaos:40
 
-The numbers are MB, files of 15 kB, pairs of steps, and rounds. The scenario runs at a twentieth of its rates.
+The numbers are MB, files of 15 kB, and rounds. To time eight steps, run it with alone:8, and again with beside:8.
 """
 
 from __future__ import annotations
@@ -31,7 +31,6 @@ from braid.lab import Lab
 
 HERE = Path(__file__).parent
 CLIENT = [sys.executable, HERE / "sending_client.py"]
-SCALE = 20
 
 
 def tell(program: Popen[str], *words: object) -> None:
@@ -50,8 +49,8 @@ def same(a: Path, b: Path) -> bool:
 class Rig:
     """At each site, host 0 runs an agent that offers a folder, host 1 the Go client, and host 2 an agent for steps."""
 
-    def __init__(self, lab: Lab, scenario: dict[str, Any], folder: Path) -> None:
-        self.lab, self.scenario, self.folder = lab, scenario, folder
+    def __init__(self, lab: Lab, scenario: dict[str, Any], scale: int, folder: Path) -> None:
+        self.lab, self.scenario, self.scale, self.folder = lab, scenario, scale, folder
         self.origin, *self.others = lab.sites
         self.numbers = itertools.count(1)
         self.agents = {site: self.start_agent(site, 0) for site in lab.sites}
@@ -74,7 +73,7 @@ class Rig:
 
         def rate(link: dict[str, Any], after: float) -> float:
             at = (began - self.lab.ready_at + after) % self.scenario["period_s"]
-            return float(link["mbps"][bisect.bisect(link["mbps"], [at, 1e99]) - 1][1]) * 1e6 / 8 / SCALE
+            return float(link["mbps"][bisect.bisect(link["mbps"], [at, 1e99]) - 1][1]) * 1e6 / 8 / self.scale
 
         ticks = 0
         for far in (far for count in range(len(self.others)) for far in itertools.combinations(self.others, count + 1)):
@@ -140,8 +139,9 @@ class Rig:
     def python(self, mb: int) -> None:
         self.publish("python", self.pythons, mb * 10**6)
 
-    def beside(self, pairs: int) -> None:
-        size = self.scenario["job"]["bytes"] // SCALE
+    def beside(self, steps: int, copying: bool = True) -> None:
+        """As a lab's first run, this and alone() take their steps at the same points of the traces."""
+        size = self.scenario["job"]["bytes"] // self.scale
         for site in self.lab.sites:
             self.start_agent(site, 2)
         source = self.make([4 * size])
@@ -159,20 +159,22 @@ class Rig:
             return sum(file.stat().st_blocks * 512 for file in (self.folder / self.others[-1]).rglob("*"))
 
         step(), step()
-        rows = []
-        for _ in range(pairs):
-            time.sleep(1.5)
-            alone = step()
-            copy = self.start_copy(source)
-            time.sleep(1.5)
-            before = stored()
-            rows.append((alone, step(), (stored() - before) / 1e6))
-            assert hear(copy) and hear(copy)[0] == 0
-            for site in self.others:
-                shutil.rmtree(self.folder / site / "source")
-        alone, beside, moved = map(statistics.mean, zip(*rows))
-        pairs_text = " ".join(f"{a:.2f}/{b:.2f}" for a, b, _ in rows)
-        print(f"a step: {alone:.2f} s alone, {beside:.2f} beside a copy, which moved {moved:.0f} MB ({pairs_text})", flush=True)
+        times, moved = [], 0
+        for turn in range(steps):
+            due = self.lab.ready_at + 17 + 5 * turn
+            time.sleep(max(due - 1.5 - time.time(), 0))
+            copy = self.start(self.origin, 0, *([self.lab.binary, "cp", source, "*:in"] if copying else ["true"]))
+            time.sleep(max(due - time.time(), 0))
+            moved -= stored()
+            times.append(round(step(), 2))
+            moved += stored()
+            assert not copying or copy.poll() is None, "the copy has ended too soon"
+            copy.terminate()
+            (source / "0/0").touch()  # or the next would resume
+        print(f"steps: {statistics.mean(times):.2f} s, {times}; a copy moved {moved / steps / 1e6:.0f} MB in each", flush=True)
+
+    def alone(self, steps: int) -> None:
+        self.beside(steps, copying=False)
 
     def strike(self, draw: random.Random) -> str:
         """Inject one fault. Those of the network end by themselves."""
@@ -226,12 +228,13 @@ class Rig:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scenario", type=Path, default=HERE / "../../scenarios/larkspur.json")
+    parser.add_argument("--scale", type=int, default=20, help="divides its rates and its step")
     parser.add_argument("runs", nargs="+", metavar="WHAT:NUMBER")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         subprocess.check_call(["go", "build", "-o", folder, "./goclient"], cwd=HERE)
-        with Lab("--scenario", options.scenario, "--scale", SCALE, "--relays", 4, "--hosts", 3) as lab:
-            rig = Rig(lab, json.loads(options.scenario.read_text()), Path(folder))
+        with Lab("--scenario", options.scenario, "--scale", options.scale, "--relays", 4, "--hosts", 3) as lab:
+            rig = Rig(lab, json.loads(options.scenario.read_text()), options.scale, Path(folder))
             for what, number in (run.split(":") for run in options.runs):
                 getattr(rig, what)(int(number))
 

@@ -31,6 +31,8 @@ const (
 	partialPrefix = ".braid-partial-"
 	// lockPatience lets a try that has just been cut short leave.
 	lockPatience = 3 * time.Second
+	// Smaller files than largeFile are written faster together, at the end.
+	largeFile = 1 << 20
 )
 
 // Landing is a copy that is being received. Goroutines may share its ReadAt and WriteAt.
@@ -73,9 +75,12 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest) (l *Landing
 func (l *Landing) checkKinds() error {
 	for i, e := range l.Entries {
 		name := path.Join(l.to, e.Path)
+		_, absent := l.root.Lstat(name)
 		switch info, err := l.root.Stat(name); {
-		case err != nil && i == 0:
+		case absent != nil && i == 0:
 			return nil
+		case absent == nil && err != nil && e.Mode.IsDir():
+			return fmt.Errorf("%s is a link there, which leads to no folder within the offered one", name)
 		case err != nil:
 		case info.IsDir() && !e.Mode.IsDir():
 			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", name)
@@ -184,7 +189,9 @@ func (l *Landing) WriteAt(p []byte, offset int64) (int, error) {
 		}
 		_, err = f.WriteAt(part, at)
 		// The disk starts now, so that little is left for Commit, which hears of any error.
-		_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
+		if l.Entries[i].Size >= largeFile {
+			_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
+		}
 		return l.blame(i, cmp.Or(err, f.Close()))
 	})
 	if err == nil {

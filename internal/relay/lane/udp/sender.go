@@ -41,6 +41,8 @@ const (
 	gossipLoss = 0.02
 	// throngLife is how long a lane stays thrifty after control frames have filled it.
 	throngLife = time.Second
+	// Packets that meet a queue longer than overfull are likely to need repairs.
+	overfull = 75 * time.Millisecond
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
 	slowestPing = 2 * time.Second
 	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
@@ -503,6 +505,7 @@ func (s *Sender) report(now time.Time) {
 	state := s.rate.State()
 	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
+	state.Mending = s.repairs.Len() > 0 || (s.rate.Queue() > overfull && s.inFlight > wire.ChunkSize)
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)

@@ -3,6 +3,9 @@
 The lab hides packet rates, connection counts and many relays sharing one link. So we deployed Braid as an
 operator would: `braid init`, one process on each virtual machine, and `braid bench` on every host.
 
+**The latest answer:** on 433 machines the whole 3 GB took 2.70, 3.07 and 2.96 s, where the limit is 3.0 in each run, and 9d5efc6 took 3.18, 3.07 and 3.04.
+Before its 36 worst machines were swapped, that cluster took 4.25 s. [Those runs are below](#the-whole-3-gb-each-node-on-its-own-machine); the earlier ones come first.
+
 **625 machines were never run.** We asked for them twice, and could not get them. The nearest run had **all 625 processes on 337
 machines**: each of 40 relays a site alone on its machine, and 64 hosts four to a machine. It carried 3 GB a step correctly, through
 every fault, but in 7.0 to 7.4 s where the limit is 4.78: the hosts' machines were full. At two thirds of the rate it took 4.57 s, and at half 3.5 s.
@@ -200,8 +203,63 @@ The old code was not run there, so we cannot say how much is the machines' doing
 **The fewest machines.** The links allow 1.89 s, and simulated steps take 2.31 s, so the links must be nearly full. Virginia's add up to 26.1 Gbit/s each way. Its hosts send and receive that once, and its relays twice.
 A virtual machine has carried 1.0 to 1.8 Gbit/s each way. That makes 15 to 26 hosts and 29 to 52 relays a site, or 265 to 469 machines, with nothing to spare. A small cluster comes first, to find what a machine carries with each number of cores.
 
+### What a machine carries
+
+On 32 machines with an MTU of 9,000, `iperf3 -P 4` ran both ways between pairs:
+
+| Cores | Machines | Median, Mbit/s each way | Least |
+| --- | --- | --- | --- |
+| 1 | 2 | 1,203 | 1,089 |
+| 2 | 10 | 1,661 | 901 |
+| 3 | 10 | 1,511 | 804 |
+| 4 | 10 | 2,128 | 1,062 |
+
+More cores buy little, and the slowest machine counts. At 0.8 Gbit/s a site needs 32 hosts. We gave those 2 cores, and Larkspur's own 40 relays 3: **433 machines.**
+
+The small cluster also rehearsed about that load for each machine: three sites of 6 relays and 4 hosts, links of 1,650 Mbit/s, and 585 MB. One run each, with hosts and relays started together:
+
+| | Steps, s | Mean | Bytes |
+| --- | --- | --- | --- |
+| 97d43fa | 2.46, 2.42, 2.54, 2.61, 2.64, 2.71 | 2.56 | 1.10 |
+| with the first option of [shapers.md](shapers.md) | 3.03, 2.60, 2.35, 2.15, 2.64, 2.20 | 2.50 | 1.00 |
+| 9d5efc6 | 2.63, 2.38, 2.64, 2.19, 2.20, 2.38 | 2.40 | 1.01 |
+
+### Every run on 433 machines
+
+The network was [as above](#the-network), with an MTU of 9,000, CUBIC, socket buffers of up to 32 MB, and `lane_mbps: 200`. 9d5efc6 wrote the files and keys for all runs.
+Each run started every process afresh, the hosts 5 s after the relays, with `braid bench -b 3e9 --rings 512 -w 0 -n 6 --gap 6s --json`. Four runs had two more steps:
+0.7 to 0.8 s into the seventh one of Virginia's relays was killed, and into the eighth every site's lead.
+All 192 hosts checked every element of all 58 steps. None was wrong, and no step was retried. The runs are in order; speeds vary between them, and processors by up to a factor of two.
+
+| Commit | Six steps, s | Mean | A relay killed | Every lead killed | Bytes | CPU, s: relays, hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4628014, the machines' first traffic; two steps | 4.93, 3.57 | 4.25 | | | 1.09 | |
+| 4628014 | 6.70, 3.16, 3.64, 3.98, 4.12, 3.87 | **4.25** | 3.09 | 3.16 | | 1,781, 3,037 |
+| 9d5efc6, while spare machines were being added | 6.62, 3.49, 5.57, 3.97, 3.74, 3.33 | 4.45 | 3.51 | 3.37 | | 2,005, 2,982 |
+| *36 machines swapped* | | | | | | |
+| 8f6ad96 | 3.06, 2.68, 2.82, 2.65, 2.50, 2.50 | **2.70** | | | 1.06 | 1,674, 3,027 |
+| 9d5efc6 | 3.56, 2.87, 2.90, 3.12, 3.28, 3.32 | 3.18 | | | 1.05 | 1,874, 2,918 |
+| 8f6ad96 | 3.49, 3.46, 3.01, 2.83, 2.80, 2.84 | **3.07** | | | 1.08 | 1,701, 2,909 |
+| 9d5efc6 | 2.89, 2.83, 2.93, 3.07, 3.20, 3.50 | 3.07 | | | 1.06 | 1,789, 2,795 |
+| 8f6ad96 | 2.82, 3.04, 3.30, 2.95, 2.98, 2.67 | **2.96** | 3.17 | 3.28 | | 1,664, 2,914 |
+| 9d5efc6 | 2.96, 3.07, 2.99, 3.18, 2.90, 3.11 | 3.04 | 3.21 | 4.05 | | 1,803, 2,735 |
+
+Killed relays took their counts of bytes with them. CPU is for start-up and six steps; the hosts' includes making and checking the data. Hosts' starts lay within 53 ms, and each step's longest time by a host's own clock adds 0.01 to 0.03 s to a mean.
+A relay held at most 156 MB.
+
+**So the mean is under 3.0 s, at 2.91 against 3.09, but one run of three is not.** The two commits' ranges overlap.
+
+**Starved machines.** In the first runs the worst relays lost 50 to 60% of their processors to other tenants, and the worst host 48%; Braid named that host. We swapped the machines that had lost most, three to eight a site, counting a host's loss 1.7 times.
+That choice was made after seeing those runs, and once. By the last pair other machines were losing 35 to 40%, and in every run some hosts' machines were 95% busy or more. We suspect them of the spread, and have not shown it.
+
+**A first measure that was far too low.** Three links began at 5 to 25% of their capacity. A new trunk has one lane, and we think that theirs ran on starved relays. The [bound on probes](shapers.md) then let one climb only from 159 Mbit/s to 625, 1,129, 1,630, 2,511 and 3,204, a step at a time.
+8f6ad96 loosens it. That came with the swap, so neither has a figure of its own. First measures are still poor: in the next run one link of 1,166 Mbit/s began at 447.
+
+The two clusters took 463 core-hours.
+
 ## Wrong guesses
 
+- We sized the 433 machines with none to spare, because the small cluster had no very bad one. Among hundreds there always are some.
 - On 25 machines the fastest links ran at a third of their capacity, and we blamed having one lane for each. Two lanes gained only 0.15 s. We did not find the cause, and
   rate control changed before the next run.
 - We expected the machines' CPU to give way first. It was the table, until the full rate.

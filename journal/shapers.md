@@ -1,7 +1,7 @@
 # Probes behind a shaper
 
 **Decision.** A probe that nothing slowed is believed only up to 1.25 times the most that the link has lately carried for half a second, and behind a known bucket only up to that (`rate/proof.go`).
-A new link's long probe is judged by its second half.
+Without a known bucket it is always believed up to a quarter of what the trunk is sized for. A new link's long probe is judged by its second half.
 
 ## The problem
 
@@ -37,6 +37,18 @@ Then from other points of the traces, at 1/60 with 5 relays:
 
 Over all 240 steps the plain network loses 0.01 ± 0.01 s. We chose the rule that keeps no opinion of the link. Its price shows where a link grows far beyond all that it has carried: with two of the fastest pairs
 at a tenth until 1 s into the first step, the next two steps took 2.32 and 2.34 s, against 2.24 and 2.23, and then the same (one run).
+
+**Real machines showed that price at its worst:** [a link first measured at a twentieth](full-size.md#every-run-on-433-machines) took five steps to recover. Hence the quarter (8f6ad967), which the tables above lack.
+
+On the corpus, which has no such shaper, the change costs about 1%. Seeds 1042 to 1209 took 1.453 times their floor before:
+
+| | Change |
+| --- | --- |
+| without the quarter | +0.016 ± 0.007; on seeds 1000 to 1041, +0.035 |
+| with it | +0.014 ± 0.007 |
+| with it, and the long probe judged by one slot | +0.016 ± 0.010 |
+
+With 144b0483, `policed.json` changed by -0.11 ± 0.05 s and `gusty.json` by 0.00 ± 0.03.
 
 **The long probe** loses most of its packets, and was judged by its last 25 ms. A lane that reported late had all its slots counted in that one. In two shaped worlds the first figures were 0.2 to 3.4 of the truth, and are now 0.6 to 1.8.
 Averaging three slots, by itself, took a shaped first step from 2.50 to 2.45 s (12 worlds of 14 relays). On `larkspur.json` it took one from 2.49 to 2.51 s (24 worlds; all of the difference is in one).

@@ -49,6 +49,7 @@ On the corpus, which has no such shaper, the change costs about 1%. Seeds 1042 t
 | with it, and the long probe judged by one slot | +0.016 ± 0.010 |
 
 With 144b0483, `policed.json` changed by -0.11 ± 0.05 s and `gusty.json` by 0.00 ± 0.03.
+Fast links do not notice the bound. Over 12 steps with it and without, `waves.json` at 1/16 took 1.715 and 1.722 s, and one lane of 24 Gbit/s at 1/4 took 1.571 and 1.586.
 
 **The long probe** loses most of its packets, and was judged by its last 25 ms. A lane that reported late had all its slots counted in that one. In two shaped worlds the first figures were 0.2 to 3.4 of the truth, and are now 0.6 to 1.8.
 Averaging three slots, by itself, took a shaped first step from 2.50 to 2.45 s (12 worlds of 14 relays). On `larkspur.json` it took one from 2.49 to 2.51 s (24 worlds; all of the difference is in one).

@@ -8,7 +8,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [figures.md](figures.md): every target beside what was measured
 - [baseline.md](baseline.md): the first whole version, which later ones are measured against
 - [peers.md](peers.md): Gloo and Open MPI on the same links, tuned as well as we could
-- [full-size.md](full-size.md): up to 625 processes on 337 virtual machines
+- [full-size.md](full-size.md): the whole 3 GB on 433 virtual machines, and earlier runs
 - [scale-simulated.md](scale-simulated.md): how each cost grows, up to 1,000 nodes
 
 **Crossing a link**
@@ -16,6 +16,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [one-rate.md](one-rate.md): a link has one rate, decided by its site's lead, and padding has one budget
 - [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
 - [probes.md](probes.md): five faults of the probes before a step
+- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
+- [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
@@ -30,9 +32,10 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [openings.md](openings.md): each step brings the next one's first trees, so a small one takes three delays
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
-- [the-tail.md](the-tail.md): two ways to shorten the end of a step, neither of which gained
+- [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
+- [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
 
 **The sum**
@@ -60,6 +63,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 **CPU and memory**
 - [sealing-once.md](sealing-once.md): hosts seal payloads, and hops only their heads
 - [stripes.md](stripes.md): a fast lane on several cores, and what a relay still spends
+- [rounds.md](rounds.md): rounds beside fine pacing, fetching ahead, and why less CPU did not shorten a step
 - [wider-kernels.md](wider-kernels.md): where a host's CPU goes, and what AVX-512 gains
 - [cpu.md](cpu.md): processors follow the load
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames

@@ -255,6 +255,7 @@ func (t *Transport) tickFlights(now time.Time) {
 			}
 			t.tickControl(now, p)
 		}
+		t.hedge(now, r)
 	}
 }
 

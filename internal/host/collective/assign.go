@@ -1,7 +1,6 @@
 package collective
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"time"
 
@@ -29,15 +28,6 @@ const (
 	// tableLag is how long the table may take to show that a step has begun.
 	tableLag = 200 * time.Millisecond
 )
-
-var xF = knob.F("FIRST", 0)
-
-func (s *Step) xFirst(now time.Time) time.Duration {
-	if age := now.Sub(s.begun); age > 150e6 && age < 600e6 {
-		return time.Duration(xF * 1e9)
-	}
-	return 0
-}
 
 // modes says how a slice's chunks find their paths, up and down.
 type modes struct{ reduce, spread transport.Mode }
@@ -112,7 +102,7 @@ func (s *Step) assign(now time.Time) {
 	room := s.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead + s.xFirst(now)).Seconds()
+		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.missing + s.unheard - s.unassigned); free < s.unassigned {
 			room = free

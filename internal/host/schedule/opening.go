@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"github.com/braid-net/braid/internal/proto/knob"
 	"math"
 	"slices"
 	"time"
@@ -22,8 +21,6 @@ const (
 	// hostBurst is the most that one host sends direct, and so gets at once. Its connection to a relay holds three times that.
 	hostBurst = 8 << 20
 )
-
-var xCover = knob.F("COVER", openingCover)
 
 // Opening is how a step begins, before its leader has been heard. It is never modified.
 type Opening struct {
@@ -76,7 +73,7 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Open
 	// Whatever limits an all-reduce, in which a site sends nearly twice its input, limits this too.
 	siteRate := min(2*rate*float64(n-1)/float64(n), hostRate*float64(hosts))
 	direct := min(t.direct(twoHops, siteRate), float64(hostBurst*hosts/max(n-1, 1)))
-	o := &Opening{Direct: bounded(direct), Bytes: bounded(rate * xCover * furthest)}
+	o := &Opening{Direct: bounded(direct), Bytes: bounded(rate * openingCover * furthest)}
 	part := max(o.Bytes/openingParts+1, wire.ChunkSize)
 	o.Trees = slices.Clone(choice[n:][:o.Bytes/part+1])
 	for i := 0; i < len(o.Trees) && !large; i++ {

@@ -255,7 +255,6 @@ func (t *Transport) tickFlights(now time.Time) {
 			}
 			t.tickControl(now, p)
 		}
-		t.hedge(now, r)
 	}
 }
 

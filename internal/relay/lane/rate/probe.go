@@ -2,7 +2,6 @@ package rate
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/proto/knob"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -43,8 +42,6 @@ const (
 	// Work earns paddingShare of its bytes. The budget holds what the last longMemory or so of work has earned.
 	paddingShare = 0.028
 )
-
-var xGain = knob.F("PGAIN", 1)
 
 // Budget is the bytes that all of a site's links may yet spend on probes. A new link's first probes
 // are free: there has been no work, and the first step should not start blind. One that is believed very slow may overdraw it.
@@ -154,7 +151,7 @@ func (l *Link) firstProbe() mesh.Probe {
 
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
-	rate := min(max(l.best()*(1+xGain/2), (1+xGain)*l.capacity), 3*mostGain*l.capacity)
+	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
 	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
 	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}

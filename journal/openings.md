@@ -59,6 +59,8 @@ Each group gets an equal share, among all that the job may have. We thought of l
 The plan's trees are for the greatest rate, and up to five hops deep. An opening is made by giving each of 64 parts whichever finishes it soonest, of the stars and of the plan's trees.
 On Larkspur about nine in ten are stars, and the first are round the two central sites. Parts of less than a slice misled it on slow links.
 
+This holds for small steps. [Large ones](the-tail.md) have since been given the plan's trees, and no early detours.
+
 At the start of a step the table shows no backlog, so every detour looks idle, and they add 2 to 15% to the bytes. Keeping an opening's chunks off them (476b610c) was still worse, on links that swing:
 
 | Means of 24 | detours | none | only behind 0.25 s of backlog |

@@ -132,6 +132,19 @@ func TestAnUplinkIsFollowedAsItChanges(t *testing.T) {
 	c.expect(pace > 1.2, "the third step after it has gone went at %.2f of one link", pace)
 }
 
+// A lone stream never sends more than the limit, since the idle links keep a part of it.
+func TestALimitThatAFaultLeftDoesNotHoldALoneStream(t *testing.T) {
+	c := beginCloud(t, true, true)
+	c.out[0].capacity = cloudRate / 10
+	c.step(2 << 20)
+	c.out[0].capacity = cloudRate
+	began, size := c.now, 40<<20
+	c.delivered(c.addFlow(c.hostAt[0][0], c.hostAt[1][0], 0, behaviour{size: size, piece: 64 << 10}, behaviour{size: 1, piece: 1}, false))
+	pace := float64(size) / (c.now - began).Seconds() / cloudRate
+	t.Log(pace)
+	c.expect(pace > 0.5, "the stream went at %.2f of an uplink that had recovered", pace)
+}
+
 func TestLinksThatAreAllFullAreNoUplink(t *testing.T) {
 	c := beginCloud(t, false, false)
 	c.step(20 << 20)

@@ -50,3 +50,5 @@ Only two sites have their full size, since neither role's work depends on the si
 
 Three quarters of the delegate's is `Member.Tick`, which walks all its hosts after every message. The obvious cure is to tick at most every few milliseconds at a large site.
 It was not built: every caller of `Receive` now assumes that a tick follows, and that needs its own campaign of seeds.
+
+[Later work](narrow-sites.md) rationed the rounds, and made a large delegate tick less often.

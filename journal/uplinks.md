@@ -94,3 +94,5 @@ These runs came before the rule for a step's start. With it, simulated `cloud.js
 - At 32 sites, control frames and acknowledgements are 0.20 of the bytes, and take about a tenth of the smallest uplinks. Acknowledgements are not in any allotment.
 - An uplink that drops packets and never queues them is found by the joint probe, but not by work. So is one with only two links.
 - Beside tenants that fill an uplink itself, the limit falls to half before it is dropped, which takes some seconds. Only a unit test has that case.
+
+[Later work](narrow-sites.md) cut the control bytes, and mended how links behave behind a small uplink.

@@ -117,3 +117,9 @@ On e0ea9fd4, idle, three runs. `busy` is of 27b81527, whose credit is the same a
 - A host does 11% of its work under its one lock, which we think is what holds it to about 10 Gbit/s. It was not split.
 - The emulator is five sixths kernel: two copies, delivery, and its tick. Only a longer tick would save much, and that is less faithful. It is unchanged, and gains only when those that it would wake are napping.
 - Not tried: a napping processor that joins in only when another has fallen behind. It might keep one processor's cost without its ceiling.
+
+## One relay's rate varies
+
+On 2bbe0349, alternated with 9d5efc6 on an idle machine, `--shapes lane` gave 21.4, 5.7 and 23.0 Gbit/s, against 6.3, 5.9 and 6.9.
+In the slow run the relays spent 1.4 CPU-seconds a GB, and in the others 3.9 and 4.1. So nothing was short of CPU.
+Our guess is that a process which naps stays under the load at which it would get a second processor, and so goes on napping. That is not shown, and nothing was changed.

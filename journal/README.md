@@ -125,3 +125,4 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
+- [last-check.md](last-check.md): the promises once more, with copies and versions

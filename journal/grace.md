@@ -48,3 +48,21 @@ On `sixteen.json`, simulated, a late site costs its step 1.4 s with a grace of 1
 From the times at which callers sealed, it demands that a site which is left out was late by the grace. With no fault, none may fetch a state.
 
 `braid lab chaos --grace` does the like on real processes. Its judge must excuse a site that was late, so the grace is a flag: given to every third seed, it had weakened those. Seeds 7001 to 7008 broke no promise in 254 faults.
+
+## A hundred steps on sixteen sites
+
+```sh
+braid lab generate --unrest sixteen --seed 3 > unrest.json     # and with --calm
+braid lab --scenario unrest.json --scale 100 --relays 2 --hosts 1 --compute 5
+```
+
+Seed 3 has the most faults of the first three: 12 late sites, 5 that are lost and return, and 11 relays that die amid a step. On 07393d7e both runs were made once, side by side on 32 cores. Each verified all 100 steps.
+
+| | Mean | From step 13 on | Worst |
+| --- | --- | --- | --- |
+| no faults | 4.66 s | 4.43 | 8.15 |
+| with faults | 4.94 s, +6% | 4.76, +7% | 9.82 |
+
+Other work crowded the machine in steps 2 to 12, which have both worst steps, and twice more. That raises both means, and so flatters the ratio a little: a quiet step took 4.1 s.
+A step that left out a late site took 5.5 to 7.1 s, and one that lost a site 7.1 to 9.1. A lost site missed four to six steps. No site was left out that had not been struck.
+A first try was stopped after eight steps: at a load of 145, steps took up to 30 s with no fault. The file's own gaps of 20 s were not tried.

@@ -38,7 +38,7 @@ Three runs missed the 60 s bound on progress while they shared four cores (find 
 | 4 | A sender died with its relays. A copy to that name from another host was refused, as *another copy is writing* | open, and documented |
 | 5 | One target was the source itself. It was replaced, so another target failed, visibly | open, and documented |
 | 6 | A folder's place was taken by a link that led outside. Nothing left the offered folder, but the copy failed only at its end, and unclearly | mended, and rerun |
-| 7 | A source file named `.braid-partial-*` is left out, with no error | documented |
+| 7 | A source file named `.braid-partial-*` is left out, with no error | since 5202c8bb only a folder is; documented |
 
 ## The runs
 

@@ -1,5 +1,6 @@
 """A large site's small exchanges go along a tree, and its large ones through a grid. Its ranks are threads here."""
 
+import gc
 import os
 from datetime import timedelta
 
@@ -66,6 +67,7 @@ def test_a_large_call_connects_only_the_lines_of_the_grid():
 
 def test_sockets_do_not_grow_with_the_site():
     def descriptors_of_each_rank(size):
+        gc.collect()  # or the sockets of earlier tests may close between the two counts
         before = len(os.listdir("/proc/self/fd"))
         site = channels(size)
         each(lambda channel: channel.all_gather(channel.reduce_scatter(torch.ones(1024), "sum"), channel.cut(1024)), site)

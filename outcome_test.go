@@ -394,3 +394,28 @@ func TestAHostThatAbortsWithoutItsFirstHostSeesEveryAbort(t *testing.T) {
 		}
 	})
 }
+
+func TestAWillIsLeftForAHostWhoseFirstHostHasCrashed(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1), s.boot(2, 0), s.boot(2, 1)}
+		jobs, _ := s.joinAll(JobConfig{MinSites: 2, Patience: time.Hour}, hosts...)
+		first, _ := jobs[4].Begin(s.Context())
+		second, _ := jobs[5].Begin(s.Context())
+		first.Seal()
+		voteThenLoseTouch(s, jobs[:5], func(from, to mesh.Host) bool { return (from.Site == 2) != (to.Site == 2) }, second.Seal)
+		hosts[4].kill()
+		together(4, func(i int) { jobs[i].Close() })
+		time.Sleep(3 * time.Second)
+		var wills []mesh.Will
+		hosts[0].driver.Do(func(now time.Time) {
+			row := &hosts[0].core.Access.Table[2]
+			row.Age, row.Ended = 0, []mesh.Ended{{Host: 0, Process: hosts[4].core.Process()}}
+			row.Hosts.Add(1)
+			wills = hosts[0].core.Collectives.Wills(now)
+		})
+		hosts[5].driver.Do(func(time.Time) { hosts[5].core.Access.Table[0].Wills = wills })
+		if err := second.Resolve(s.within(time.Minute)); err != nil {
+			s.Error(err)
+		}
+	})
+}

@@ -618,7 +618,6 @@ func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
-	known.Issue(t, "one-site-waits-for-one-relay", "relay 1 of a")
 	for at := time.Duration(0); at < 4*time.Second; at += 100 * time.Millisecond {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)

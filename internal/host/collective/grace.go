@@ -45,7 +45,7 @@ func (e *Elastic) beginLate(now time.Time) *Step {
 		j.next = e.late.aborted
 	}
 	e.late.behind = e.late.behind && (!e.seen.member || j.next < e.late.aborted)
-	if !e.late.behind {
+	if !e.late.behind || e.ledger.Err() != nil { // one that has stopped is no member, and may have nothing to catch up from
 		return nil
 	}
 	s := newStep(j, 0, j.next, now)

@@ -63,7 +63,8 @@ type agenda struct {
 	owed      mesh.SiteSet // those that are owed results if they leave
 	imminent  bool         // a member is about to be left out
 	unripe    bool         // the reason for the seals may yet come
-	wary      bool         // the seats may be about to change
+	wary      bool         // the open step lacks a member's host
+	near      bool         // some site is replaying
 }
 
 // due reports whether the step is to end, as the ruling says.
@@ -87,12 +88,12 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 		return a.enough(a.audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})
 	g.imminent = doomed&^d.spared(a, doomed) != 0 && (a.all&^doomed).Len() >= a.minSites
-	g.paused = applicants.awaited != 0 && !g.fault.exists() && !d.reseatingFor(pausePatience)
+	g.paused = applicants.awaited != 0 && !g.fault.exists() && (d.host.views.sealed || !d.reseatingFor(pausePatience))
 	g.unanimous = a.unanimous() && !g.paused
-	g.wary = applicants.near || (!d.openedAt.IsZero() && a.where(func(m attendee) bool { return m.stage != absent })&a.audible != a.all)
+	g.near = applicants.near
+	g.wary = !d.openedAt.IsZero() && a.where(func(m attendee) bool { return m.stage != absent })&a.audible != a.all
 	if !g.fault.exists() {
-		late, soon := d.tardy(a, g.leave)
-		g.leave, g.wary = g.leave|late, g.wary || soon
+		g.leave |= d.tardy(a, g.leave)
 	}
 	if d.host.cfg.Grace > 0 {
 		g.owed, g.forgone = a.all&^a.resigned(), d.forgone()

@@ -11,6 +11,7 @@ import (
 type assembly struct {
 	voters
 	gone     mesh.SiteSet // whose delegates have restarted, or been replaced
+	givenUp  mesh.SiteSet // see delegate.giveUp
 	now      time.Time
 	record   *record
 	minSites int
@@ -49,7 +50,23 @@ func (d *delegate) assembly() *assembly {
 		}
 		a.members = append(a.members, m)
 	}
+	a.givenUp = d.giveUp(a)
 	return a
+}
+
+// giveUp returns the silent members that are no longer waited for. That is so once most sites have long been
+// able to talk, though restarts have left too few of them with their seats to decide anything.
+func (d *delegate) giveUp(a *assembly) mesh.SiteSet {
+	p := d.host.post
+	if a.enough(a.audible) || !a.quorum(a.audible|(a.gone&a.where(func(m attendee) bool { return p.speaker(m.seat.Site()) != nil }))) {
+		d.outnumberedAt = time.Time{}
+		return 0
+	}
+	since := firstTime(&d.outnumberedAt, a.now)
+	return a.where(func(m attendee) bool {
+		c := p.remote(m.seat.Hosts[0])
+		return c != nil && a.now.Sub(later(c.heard, since)) >= keepTime
+	})
 }
 
 // enough reports whether these members may go on without the rest. Half may only if some member has gone:
@@ -59,6 +76,9 @@ func (a *assembly) enough(set mesh.SiteSet) bool {
 }
 
 func (a *assembly) mostHaveGone() bool { return a.quorum(a.gone) }
+
+// outnumbered reports whether the members that are left must end the step with no majority.
+func (a *assembly) outnumbered() bool { return a.quorum(a.gone | a.givenUp) }
 
 // where returns the members of which something is true.
 func (a *assembly) where(match func(attendee) bool) mesh.SiteSet {
@@ -118,6 +138,10 @@ func (a *assembly) suspect() Fault {
 			suspect = f
 		}
 	}
+	if awaited := a.all &^ (a.audible | a.gone); awaited != 0 && a.gone.Has(suspect.Site) { // nobody waits for one that has gone
+		seat, _ := a.record.seatOf(awaited.Sites()[0])
+		return absent.fault(seat.Hosts[0])
+	}
 	if away := a.roots() &^ a.all; away != 0 && worst != absent {
 		return Fault{away.Sites()[0], Late, "it is a broadcast's root, and has yet to come back"}
 	}
@@ -138,7 +162,7 @@ func (a *assembly) overdue(f Fault, leaving mesh.SiteSet) mesh.SiteSet {
 
 // resigned returns the members that can take part in no more steps.
 func (a *assembly) resigned() mesh.SiteSet {
-	return a.gone | a.where(func(m attendee) bool { return m.standing.health == resigned })
+	return a.gone | a.givenUp | a.where(func(m attendee) bool { return m.standing.health == resigned })
 }
 
 // silent returns the members that lack a host, or that have used up the patience of enough others.

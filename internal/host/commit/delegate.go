@@ -22,6 +22,8 @@ type delegate struct {
 	grace       graceClock
 	hopelessAt  time.Time // since when the round has seemed so
 
+	outnumberedAt time.Time // see giveUp
+
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
 	// So others' silence, or lateness, counts only since it has been in touch with a quorum without a break.
 	inTouchSince, inTouchAt time.Time
@@ -67,8 +69,7 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, later) {
 		return true
 	}
-	e.heedFence()
-	if e.failure != healthy {
+	if v.fenced || e.failure != healthy {
 		return false
 	}
 	v.required = v.stamp.Newest

@@ -62,6 +62,8 @@ type Elastic struct {
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
+	fencedAt, reachedAt time.Time // since when it has known of a fence, and has had a path to every member since
+
 	post     *post
 	delegate *delegate // nil at a plain host
 	deadline time.Time

@@ -41,24 +41,22 @@ func (p *graceClock) beginRound(now time.Time, r *record) {
 }
 
 // tardy returns the members whose grace has run out, if enough are in the step without those that are leaving.
-// soon means that half of somebody's has. Founders start at very different times, so there is no grace until the first commit.
-func (d *delegate) tardy(a *assembly, leaving mesh.SiteSet) (late mesh.SiteSet, soon bool) {
+// Founders start at very different times, so there is no grace until the first commit.
+func (d *delegate) tardy(a *assembly, leaving mesh.SiteSet) (late mesh.SiteSet) {
 	grace := d.host.cfg.Grace
 	at := func(stages ...stage) mesh.SiteSet {
 		return a.where(func(m attendee) bool { return a.isFit(m) && m.news != &noNews && slices.Contains(stages, m.stage) })
 	}
 	if grace == 0 || a.record.steps.commits == 0 || (at(waiting, finished)&^leaving).Len() < a.fewest() {
-		return 0, false
+		return 0
 	}
 	waited := a.now.Sub(firstTime(&d.grace.enoughAt, a.now))
 	for _, site := range (at(unopened, working) &^ a.roots()).Sites() {
-		over := waited - d.grace.handicap[site]
-		soon = soon || over >= grace/2
-		if over >= grace {
+		if waited-d.grace.handicap[site] >= grace {
 			late = late.With(site)
 		}
 	}
-	return late, soon
+	return late
 }
 
 // keepOut holds back the sites that were left out of the open step, unless it needs them. Its sum would otherwise begin a third time.

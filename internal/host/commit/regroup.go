@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -12,7 +14,7 @@ import (
 // regroup does a member's work on its view, and returns the next once that is chosen.
 func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool) {
 	e, v := d.host, &d.host.views
-	if a.members[0].seat.Site() == a.self && !v.sealed {
+	if a.members[0].seat.Site() == a.self {
 		v.move(a.now, d.memberNews(a))
 	}
 	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
@@ -57,14 +59,16 @@ func (e *Elastic) newsFrom(h mesh.Host) *viewNews {
 
 func (g *agenda) wish(a *assembly) wish {
 	switch {
-	case a.mostHaveGone():
+	case a.outnumbered():
 		return change
 	case !a.enough(a.audible):
 		return stay
 	case g.reseats(), g.due() && !a.quorum(a.audible):
 		return change
-	case g.wary && len(a.members) > 1: // a sole member's quorum may go with one relay, so it must not seal on old promises
+	case g.wary && len(a.members) > 1: // a seal on promises that have grown stale then holds up no step that could commit
 		return prepare
+	case g.near: // slow disks may take longer to promise than the members pause for it
+		return persist
 	}
 	return stay
 }
@@ -85,7 +89,7 @@ func (g *agenda) successor(a *assembly) (record, bool) {
 	case unknown:
 		return r, false
 	case abandoned:
-		if !a.mostHaveGone() || !(g.reseats() || g.due()) { // those may keep their seats while a survivor is mended
+		if !a.outnumbered() || !(g.reseats() || g.due()) { // those may keep their seats while a survivor is mended
 			return r, false
 		}
 		r.kept = g.kept
@@ -104,10 +108,10 @@ func (g *agenda) successor(a *assembly) (record, bool) {
 	return r.undecided().reseated(g.leave, g.enter), true
 }
 
-// stuck reports whether the relays have shown that the job can never go on.
+// stuck reports whether the relays have shown that the job can never go on. While no delegate has gone, they may yet move the panel.
 func (d *delegate) stuck(a *assembly) bool {
 	v := &d.host.views
-	return v.keeper.Closed() || v.wiped() || (v.proposer.Wiped() && (v.sealed || a.gone != 0))
+	return v.keeper.Closed() || v.wiped() || (v.proposer.Wiped() && a.gone != 0)
 }
 
 // draft returns the view that begins with this record as relays are to keep it, but for its number and panel.
@@ -146,11 +150,18 @@ func (e *Elastic) follow(n *notice) {
 }
 
 // heedFence stops this host if another run has taken the name. One that has no seat, or has lost its delegate, may join that instead.
+// But another process may be running as this host, which only the other hosts can say. So they get time to answer first.
 func (e *Elastic) heedFence() {
 	switch {
 	case !e.views.fenced || e.failure != healthy:
 	case e.standing.seat == 0 || e.site.team != e.standing.seat:
-		e.failure = second
+		now := e.post.now
+		if slices.ContainsFunc(e.record.seats, func(s Seat) bool { return !e.cfg.Cluster.Reaches(s.Site()) }) {
+			e.reachedAt = now
+		}
+		if now.Sub(firstTime(&e.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.reachedAt, now)) >= askTime {
+			e.failure = second
+		}
 	default:
 		e.Dismiss()
 	}

@@ -134,15 +134,21 @@ func (e *Elastic) callRivals() {
 	}
 }
 
-// outlived reports whether a seat's delegate has restarted, or has fallen silent and has a successor.
+// outlived reports whether a seat's delegate has restarted, has left the cluster file, or has fallen silent and has a successor.
 func (p *post) outlived(seat Seat) bool {
 	old := p.remote(seat.Hosts[0])
 	if old == nil {
 		return seat.Hosts[0] == p.cfg.Self || p.claim.succeeds == seat.id
 	}
-	return old.ended == seat.id || (p.outwaited(old, time.Time{}) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
+	return old.ended == seat.id || p.delisted(old) || (p.outwaited(old, time.Time{}) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
 		return c.host.Site == seat.Site() && p.hears(c) && c.latest.succeeds == seat.id
 	}))
+}
+
+// delisted reports whether a host that this one has heard has since left the cluster file. Any other may just be missing from an old one.
+func (p *post) delisted(c *contact) bool {
+	hosts := p.cfg.Cluster.Hosts()
+	return c.last != nil && int(c.host.Site) < len(hosts) && int(c.host.ID) >= hosts[c.host.Site]
 }
 
 // noteEnded takes in a notice that may show a member's delegate to have ended. Another incarnation

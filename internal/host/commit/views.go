@@ -20,7 +20,7 @@ import (
 type viewNews struct {
 	run     panel.RunID
 	stamp   panel.Stamp
-	sealed  bool // it will never vote, accept or follow a move in this view again
+	sealed  bool // it will never vote or accept in this view again
 	sealing bool // a quorum has promised, so all are to seal
 	fenced  bool // a relay has said that another run has taken the name
 
@@ -68,6 +68,7 @@ type views struct {
 	viewNews
 	present  panel.View
 	site     mesh.Site
+	elastic  bool
 	wished   wish
 	keeper   *naming.Keeper
 	proposer *succession.Proposer
@@ -96,7 +97,7 @@ func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
 			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask,
 				Listed: func(v panel.Voter) bool { return !cfg.removed(v) }}
 		}
-		*v = views{site: cfg.Self.Site, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
+		*v = views{site: cfg.Self.Site, elastic: cfg.elastic, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
 			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
 	}
 	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced}
@@ -122,8 +123,12 @@ func (v *views) hear(n *viewNews, sent *panel.View) {
 }
 
 // require follows a move of the panel.
+//
+// In an elastic job a sealed host does too, or relays that failed just after the seals would stop the job for good. Only the view's
+// own delegates propose there, so once all have followed, no ballot is left that asks the old panel alone.
+// In a fixed job a new process may be proposing with the panels of any sealed host.
 func (v *views) require(moved panel.View) {
-	if !v.sealed {
+	if !v.sealed || (v.elastic && v.proposer.Follow(moved)) {
 		v.present, v.stamp = moved, moved.Stamp()
 	}
 }
@@ -185,7 +190,7 @@ func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
 	required, stale := true, false
 	for _, seat := range v.present.Seats {
 		n := newsOf(seat.Delegate.Host.Site)
-		if n == nil || !n.sameView(&v.viewNews) || n.sealed {
+		if n == nil || !n.sameView(&v.viewNews) || n.sealed != v.sealed {
 			return
 		}
 		required = required && n.required >= v.stamp.Newest
@@ -206,6 +211,7 @@ type wish uint8
 
 const (
 	stay    wish = iota
+	persist      // it may want one again, so it goes on with a ballot that it has begun
 	prepare      // it may soon want one, so it saves the time that the promises take
 	change
 )
@@ -216,7 +222,7 @@ func (v *views) pursue(now time.Time, w wish, turn int) {
 		w = change
 	}
 	v.wished = w
-	if w == stay || (w == prepare && turn > 0) {
+	if w == stay || (w == prepare && turn > 0) || (w == persist && !v.proposer.Begun()) {
 		v.proposer.Rest()
 		return
 	}

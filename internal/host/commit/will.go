@@ -125,9 +125,14 @@ func (e *Elastic) Wills(ended, away func(mesh.Host) bool) (wills []mesh.Will) {
 	lags := func(hosts []mesh.Host, seat, next uint64) bool {
 		far, plain := hosts[0].Site != e.cfg.Self.Site, e.delegate == nil
 		if far && plain { // it hears nothing of other sites
-			return away(hosts[0])
+			return slices.ContainsFunc(hosts, away)
 		}
-		if far || plain {
+		if far || plain { // only their first host speaks to the others, and it may end before it has told them
+			c := find(e.post.contacts(), hosts[0])
+			crashed := ended(hosts[0]) && (c == nil || c.last == nil || !c.last.leaving)
+			if slices.ContainsFunc(hosts[1:], func(h mesh.Host) bool { return away(h) || (crashed && h != e.cfg.Self && !ended(h)) }) {
+				return true
+			}
 			hosts = hosts[:1]
 		}
 		return slices.ContainsFunc(hosts, func(h mesh.Host) bool {

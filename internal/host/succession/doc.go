@@ -4,16 +4,16 @@
 // # Guarantee
 //
 // A view has at most one successor. That holds with one old disk, or with any number of empty ones, and no clock has a
-// part in it. It asks two things of the caller:
+// part in it. It asks one of two things of the caller:
 //
-//   - A host that has sealed keeps the panels that it required then.
-//   - A successor is proposed only with the panels of some sealed host of the view.
+//   - A host that has sealed keeps the panels that it required then, and a successor is proposed only with those of some sealed host.
+//   - Or only the view's own hosts propose, each with the panels that it requires at the time (Proposer.Follow).
 //
 // # Map
 //
 // A Proposer (proposer.go) gets a quorum's promises, asks them again, and has them accept a successor. What makes a
 // quorum depends on who has restarted (quorum.go). A Mover (mover.go) lets the hosts change the panel with no quorum of
-// it, since no successor can be chosen while all of them are unsealed.
+// it: once all of them require the new one, nobody has learnt of a successor from the old alone, and nobody will.
 //
 // Both are state machines, which goroutines may not share. The folder model has them for spin.
 package succession

@@ -35,8 +35,13 @@ type poll struct {
 func (p *poll) begin() { p.first, p.due = p.number+1, time.Time{} }
 
 // current reports whether a relay gave an answer after begin.
-func (p *poll) current(a *panel.Answer) bool {
-	return a.Run == p.Run && a.Asker == p.Asker && a.Number >= p.first
+func (p *poll) current(a *panel.Answer) bool { return p.own(a) && a.Number >= p.first }
+
+func (p *poll) own(a *panel.Answer) bool { return a.Run == p.Run && a.Asker == p.Asker }
+
+// age returns about how long an answer has taken, from how often the poll has asked since.
+func (p *poll) age(a *panel.Answer) time.Duration {
+	return time.Duration(p.number-min(a.Number, p.number)) * lastRepeat
 }
 
 // repeat asks some voters, if that is due.

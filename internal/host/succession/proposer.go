@@ -13,6 +13,10 @@ const (
 	ballotTime = 1500 * time.Millisecond
 	// maxStretch bounds that, so that a long bad spell does not slow the recovery.
 	maxStretch = 8
+	// lagsPerBallot is how many of a slow disk's answers a ballot is given time for. A rival waits at least half of that, and it has three phases.
+	lagsPerBallot = 8
+	// roundsPerPanel is more than a view's proposers ever use under one panel.
+	roundsPerPanel = 1 << 32
 )
 
 // phase is how far a ballot has come.
@@ -31,7 +35,8 @@ const (
 // Proposer is one delegate's part in choosing the successors of a run's views.
 type Proposer struct {
 	poll
-	round uint64 // the highest that it has used or heard of
+	round   uint64 // the highest that it has used or heard of,
+	roundOf uint64 // in this view
 	attempt
 }
 
@@ -41,9 +46,10 @@ type attempt struct {
 	phase    phase
 	turn     int
 	failures int
-	since    time.Time // when the phase began
-	overdue  bool      // this ballot has long asked for promises
-	lacking  answers   // see Stalled
+	lag      time.Duration // the longest that a voter with a slow disk has taken to answer
+	since    time.Time     // when the phase began
+	overdue  bool          // this ballot has long asked for promises
+	lacking  answers       // see Stalled
 
 	ballot    panel.Ballot
 	eligible  answers      // those that answered every earlier phase in one life
@@ -88,6 +94,21 @@ func (p *Proposer) Rest() {
 	}
 }
 
+// Follow gives up the ballot if the view's panels have moved, and reports whether every ballot that asks the newest alone will be higher than all so far.
+// Otherwise a voter of both could put a successor that was given up before one that has been chosen since.
+func (p *Proposer) Follow(moved panel.View) bool {
+	if p.roundOf == moved.Number && p.round >= moved.Stamp().Newest*roundsPerPanel && len(moved.Panels) > 1 {
+		return false
+	}
+	if moved.Stamp() != p.view.Stamp() {
+		p.Rest()
+	}
+	return true
+}
+
+// Begun reports whether it has been pursuing a successor.
+func (p *Proposer) Begun() bool { return p.phase != idle }
+
 // Promised reports whether a quorum has, so that it is worth the hosts' while to seal.
 func (p *Proposer) Promised() bool { return p.phase >= confirming }
 
@@ -129,7 +150,11 @@ func (p *Proposer) Deadline() time.Time {
 
 // Answered takes in a relay's answer, and ignores one that is not for this Proposer.
 func (p *Proposer) Answered(now time.Time, a *panel.Answer) {
-	if !p.current(a) || !p.asking() {
+	awaited := p.current(a) && p.asking()
+	if a.Unfit && !a.Unsaved && (awaited || (p.own(a) && slices.Contains(p.eligible, a.Voter))) {
+		p.lag = min(max(p.lag, p.age(a)), 2*panel.HungDisk) // a write may wait behind another
+	}
+	if !awaited {
 		return
 	}
 	record, _ := a.Record()
@@ -176,7 +201,10 @@ func (p *Proposer) enter(now time.Time, next phase) {
 }
 
 func (p *Proposer) prepare(now time.Time) {
-	p.round++
+	if p.view.Number > p.roundOf {
+		p.round, p.roundOf = 0, p.view.Number
+	}
+	p.round = max(p.round, p.view.Stamp().Oldest*roundsPerPanel) + 1 // see Follow
 	p.ballot, p.latest, p.successor = panel.Ballot{Round: p.round, Proposer: p.Asker}, panel.Ballot{}, panel.View{}
 	p.enter(now, preparing)
 }
@@ -187,7 +215,7 @@ func (p *Proposer) fail(now time.Time) {
 }
 
 func (p *Proposer) stretched() time.Duration {
-	return ballotTime * time.Duration(min(1+p.failures, maxStretch))
+	return max(ballotTime*time.Duration(min(1+p.failures, maxStretch)), lagsPerBallot*p.lag)
 }
 
 // turnAt lets whoever has outbid this one finish. Two that cannot hear each other both think it their turn, so their waits differ.

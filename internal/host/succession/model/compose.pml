@@ -3,9 +3,11 @@
  * Two hosts, N relays of equal weight, and a panel that may move to any set of them. A relay has one promise
  * and one acceptance for the view, whichever panels list it. Checked: only one successor is ever chosen.
  *
+ * With ELASTIC, sealed hosts follow moves too, and each ballot is a host's own, which gives it up when its panels change.
+ *
  * GOOD, OLD and EMPTY bound the restarts. A panel has at least LEAST voters.
  * Planted bugs: DROP (a record is dropped, and the life stays), REMOVED (ballot 1 counts relay 0 as answering empty),
- * SEALED_MOVES, STORE_RESETS, NEWEST_ONLY.
+ * SEALED_MOVES, STORE_RESETS, NEWEST_ONLY, ANY_ORDER (a ballot under a later panel may be the lower).
  */
 #ifndef LEAST
 #define LEAST 1
@@ -20,21 +22,37 @@
 #else
 #define quorum(s) (one(s, lo, rlo, elo) && one(s, hi, rhi, ehi))
 #endif
+#ifdef ELASTIC /* questions that are on their way still arrive, so only a ballot's end looks at this */
+#define pursued (oldest[own] == lo && newest[own] == hi)
+#else
+#define pursued true
+#endif
 #ifdef SEALED_MOVES
 #define mayMove(h) true
+#elif defined(ELASTIC)
+#define mayMove(h) !has(learnt, h)
 #else
 #define mayMove(h) !has(sealed, h)
 #endif
 
 byte promised[N], accepted[N], value[N], reborn[BALLOTS + 1], chosen;
 byte panel[MOVES + 1], restarted[MOVES + 1], blank[MOVES + 1], last; /* by panel: whose life, or copy, is unlisted */
-byte oldest[2], newest[2], sealed;
+byte oldest[2], newest[2], sealed, learnt;
+byte under[BALLOTS + 1]; /* by ballot: one more than its newest panel */
 
 inline pick(i) { if :: i = 0 :: N > 1 -> i = 1 :: N > 2 -> i = 2 :: N > 3 -> i = 3 fi }
 
 proctype proposer(byte b) {
-	byte i, lo, hi, first, second, acks, rlo, elo, rhi, ehi, best, gone, v = b;
-	atomic { if :: i = 0 :: i = 1 fi; lo = oldest[i]; hi = newest[i]; i = 0;
+	byte i, lo, hi, first, second, acks, rlo, elo, rhi, ehi, best, gone, own, v = b;
+	atomic { if :: i = 0 :: i = 1 fi; lo = oldest[i]; hi = newest[i];
+#ifdef ELASTIC
+		own = i;
+#ifndef ANY_ORDER
+		for (i : b .. BALLOTS) { if :: under[i] != 0 && under[i] <= lo -> goto done :: else fi }
+		under[b] = hi + 1;
+#endif
+#endif
+		i = 0;
 #ifdef REMOVED
 		gone = (b == 1); first = gone; rlo = gone; elo = gone; rhi = gone; ehi = gone
 #endif
@@ -49,7 +67,10 @@ end1:	do
 			if :: accepted[i] > best -> best = accepted[i]; v = value[i] :: else fi
 		:: else
 		fi; i = 0 }
-	:: atomic { quorum(first) -> if :: i = 0 :: i = 1 fi; sealed = sealed | 1 << i;
+	:: atomic { quorum(first) -> if :: i = 0 :: i = 1 fi;
+#ifndef ELASTIC
+		sealed = sealed | 1 << i;
+#endif
 		if /* one seal must name the ballot's panels */
 		:: oldest[i] == lo && newest[i] == hi -> i = 0; best = 0; second = ((rlo | rhi) == 0 -> first : gone); break
 		:: else -> goto done
@@ -65,8 +86,11 @@ end3:	do
 		:: has(second & ~reborn[b], i) && promised[i] <= b -> promised[i] = b; accepted[i] = b; value[i] = v; acks = acks | 1 << i
 		:: else
 		fi; i = 0 }
-	:: atomic { quorum(acks) -> assert(chosen == 0 || chosen == v); chosen = v;
-done:		i = 0; lo = 0; hi = 0; first = 0; second = 0; acks = 0; rlo = 0; elo = 0; rhi = 0; ehi = 0; best = 0; v = 0;
+	:: atomic { quorum(acks) && pursued -> assert(chosen == 0 || chosen == v); chosen = v;
+#ifdef ELASTIC
+		learnt = learnt | 1 << own;
+#endif
+done:		i = 0; lo = 0; hi = 0; first = 0; second = 0; acks = 0; rlo = 0; elo = 0; rhi = 0; ehi = 0; best = 0; own = 0; v = 0;
 		reborn[b] = ALL; break }
 	od
 }

@@ -1,0 +1,151 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const shortGrace = 4 * time.Second
+
+// gracedFirsts returns the jobs and groups of three sites' first hosts, after the first commit.
+func (s *stage) gracedFirsts() (JobConfig, []*Job, []*Group) {
+	cfg := elasticAt("abc", 2)
+	cfg.Grace = shortGrace
+	jobs, groups := s.joinAll(cfg, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+	s.commitOnce(jobs...)
+	time.Sleep(2 * time.Second)
+	return cfg, jobs, groups
+}
+
+// takeSteps fails unless so many commit.
+func (s *stage) takeSteps(ctx context.Context, g *Group, steps int) {
+	for range steps {
+		if err := g.AllReduce(ctx, nil, nil, I64, Sum); err != nil {
+			s.Error(err)
+			return
+		}
+	}
+}
+
+// The fault comes before the promises, between those and the seals, or while a successor is being accepted.
+func TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob(t *testing.T) {
+	faults := map[string]func(*stage, mesh.Site){
+		"dead":  func(s *stage, site mesh.Site) { s.stopRelays(site, 1, 2) },
+		"empty": func(s *stage, site mesh.Site) { s.emptyDisks(site, 1, 2) },
+	}
+	for name, strike := range faults {
+		for at := shortGrace - 100*time.Millisecond; at < shortGrace+600*time.Millisecond; at += 50 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " at ", at), func(t *testing.T) {
+				perform(t, 3, 1, func(s *stage) {
+					s.setRelays(3)
+					_, _, groups := s.gracedFirsts()
+					for site := range mesh.Site(3) {
+						s.slowDisks(200*time.Millisecond, site) // which widens each moment
+						time.AfterFunc(at, func() { strike(s, site) })
+					}
+					together(3, func(i int) {
+						if i == 2 {
+							time.Sleep(shortGrace + time.Second)
+						}
+						s.takeSteps(s.within(time.Minute), groups[i], 5)
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestDisksThatFillWhileALateSiteReplaysStopNoStep(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		_, _, groups := s.gracedFirsts()
+		ctx := s.within(2 * time.Minute)
+		together(2, func(i int) { s.takeSteps(ctx, groups[i], 4) })
+		s.takeSteps(ctx, groups[2], 1)
+		time.Sleep(500 * time.Millisecond)
+		s.failDisks(syscall.ENOSPC, 0)
+		s.failDisks(syscall.ENOSPC, 1)
+		s.takeSteps(ctx, groups[2], 3)
+		time.Sleep(500 * time.Millisecond)
+		together(3, func(i int) { s.takeSteps(ctx, groups[i], 3) })
+	})
+}
+
+func TestASiteComesBackHoweverSlowTheDisksThatVote(t *testing.T) {
+	for _, cfg := range []JobConfig{elasticAt("ab", 1), elasticAt("abc", 1), elasticAt("ab", 0), elasticAt("abc", 0)} {
+		for _, delay := range []time.Duration{8 * time.Second, 29 * time.Second} {
+			t.Run(fmt.Sprint(len(cfg.Hosts), cfg.MinSites, delay), func(t *testing.T) {
+				perform(t, len(cfg.Hosts), 1, func(s *stage) {
+					pupils := s.trainAll(cfg)
+					for site := range pupils {
+						s.slowDisks(delay, mesh.Site(site))
+					}
+					pupils[1].kill()
+					pupils[1] = s.train(1, 0, cfg)
+					time.Sleep(8 * delay) // two changes of view, of two writes that each wait behind another
+					s.until("it is back", func() bool { return len(pupils[1].past()) > 0 && slices.Contains(pupils[1].joined().Members(), "b") }, pupils...)
+				})
+			})
+		}
+	}
+}
+
+func TestALateSiteThatIsReplacedBeforeItsNextBeginIsToldSo(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		cfg, jobs, groups := s.gracedFirsts()
+		together(2, func(i int) { _ = broadcastOnce(s.Context(), jobs[i], groups[i], nil, nil, 2) })
+		_ = broadcastOnce(s.Context(), jobs[2], groups[2], nil, nil, 2)
+		time.Sleep(time.Second)
+		s.joinAll(withSpare(cfg, "c", 0, 1), s.boot(2, 1))
+		s.until("the spare has its place", func() bool { return jobs[2].Err() != nil })
+		if _, err := jobs[2].Begin(s.within(time.Minute)); !errors.Is(err, ErrReplaced) {
+			s.Errorf("it is told %v", err)
+		}
+	})
+}
+
+func TestALateSiteThatHearsOfARelaunchFromItsRelayFirstIsToldThatItWasReplaced(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		cfg, jobs, groups := s.gracedFirsts()
+		together(2, func(i int) { s.takeSteps(s.Context(), groups[i], 1) })
+		time.Sleep(time.Second)
+		s.actors[0].kill()
+		s.actors[1].kill()
+		wake := s.actors[2].unplug()
+		time.Sleep(3 * time.Second)
+		relaunched := s.trainAll(cfg)
+		s.split(2)
+		wake()
+		time.Sleep(1500 * time.Millisecond)
+		s.split()
+		s.until("it is told", func() bool { return jobs[2].Err() != nil })
+		if err := jobs[2].Err(); !errors.Is(err, ErrReplaced) {
+			s.Errorf("it is told %v", err)
+		}
+		s.goOn(relaunched...)
+	})
+}
+
+func TestOneSurvivorOfFourGoesOnWithTwoThatHaveRestarted(t *testing.T) {
+	perform(t, 4, 1, func(s *stage) {
+		old := s.trainAll(elasticAt("abcd", 2))
+		time.Sleep(500 * time.Millisecond) // between steps
+		for _, i := range []int{0, 1, 3} {
+			old[i].kill()
+		}
+		a, b := s.train(0, 0, elasticAt("abc", 2)), s.train(1, 0, elasticAt("abc", 2))
+		time.Sleep(20 * time.Second)
+		var awaited mesh.Site
+		old[2].driver.Do(func(now time.Time) { awaited = old[2].job.core.Ledger().Suspect(now).Site })
+		if awaited != 3 {
+			s.Errorf("it says that it waits for site %d", awaited)
+		}
+		s.goOn(old[2], a, b)
+	})
+}

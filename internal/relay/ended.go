@@ -26,6 +26,8 @@ type ending struct {
 	mesh.Ended
 	at       time.Time
 	ranAgain bool // its host has, since
+	// Once another process has attached as its host: the endings of that host's which were known by then.
+	superseded []mesh.Ended
 }
 
 // HostEnded records that a host's process has ended, for other hosts to read in the site's row.
@@ -61,6 +63,26 @@ func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
 		}
 	}
 	return list[:min(len(list), mesh.MaxEnded)]
+}
+
+// restarted returns the hosts that have attached since an ending that is still reported, and have not ended again.
+func (r *Relay) restarted() (hosts mesh.HostSet) {
+	s := &r.site
+	for i := range s.endings {
+		e := &s.endings[i]
+		c := r.hosts[e.Host]
+		if e.ranAgain || (e.superseded == nil && (c == nil || c.attached.Before(e.at))) {
+			continue
+		}
+		reported := slices.DeleteFunc(slices.Clone(s.rows[r.cfg.Site].Ended), func(other mesh.Ended) bool { return other.Host != e.Host })
+		if e.superseded == nil {
+			e.superseded = append(reported, e.Ended)
+		}
+		if !slices.ContainsFunc(reported, func(other mesh.Ended) bool { return !slices.Contains(e.superseded, other) }) {
+			hosts.Add(e.Host)
+		}
+	}
+	return hosts
 }
 
 func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }

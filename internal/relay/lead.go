@@ -221,6 +221,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
+			row.Restarted.AddAll(report.Row.Restarted)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
 			r.copyWills(report.Row.Wills)
 			row.Sent.Add(report.Row.Sent)

@@ -320,6 +320,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 		}
 	}
 	row.Sent, row.Ended, row.Wills = r.stats.Link, r.ended(now), r.wills(now)
+	row.Restarted = r.restarted()
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -31,7 +31,8 @@ func (t *Transport) Vacant(now time.Time, h mesh.Host) bool {
 		return false
 	}
 	row := &t.Access.Table[h.Site]
-	return now.Sub(t.Heard(h)) >= lastWords && !row.Hosts.Has(h.ID) && slices.ContainsFunc(row.Ended, func(e mesh.Ended) bool { return e.Host == h.ID })
+	return now.Sub(t.Heard(h)) >= lastWords && !row.Hosts.Has(h.ID) && !row.Restarted.Has(h.ID) &&
+		slices.ContainsFunc(row.Ended, func(e mesh.Ended) bool { return e.Host == h.ID })
 }
 
 // Away reports whether a host is out of touch, and has not been seen to end.

@@ -26,6 +26,9 @@ type Row struct {
 	// Unheard has the sites whose own gossip is overdue here. Other sites pass their rows on.
 	Unheard SiteSet
 
+	// Restarted has the hosts that have started again since the last of their processes in Ended, even if they are not reporting.
+	Restarted HostSet `since:"3"`
+
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
 }

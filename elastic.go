@@ -111,7 +111,7 @@ func (e *Endpoint) namesLocked(sites mesh.SiteSet) (names []string) {
 }
 
 // Withdraw gives up this site's place in an elastic job, for a host that has lost its state. The others
-// go on at once. Do not call it between a step's Commit and its outcome, which this host would then not learn.
+// go on at once. A step that this host has voted on may still commit, and [Step.Commit] says whether it has.
 func (j *Job) Withdraw() {
 	if elastic := j.core.Elastic(); elastic != nil {
 		j.endpoint.driver.Do(elastic.Withdraw)
@@ -236,7 +236,8 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 }
 
 // StateWanted reports whether a site that is catching up waits for [Group.ShareState].
-// Ask after every step, committed or aborted, once its results have been applied. It is false
+// Ask after every step, committed or aborted, once its results have been applied. Ask before [Job.CatchUp] too: a host
+// that has been left out keeps its part in reserve for the members, until they commit without it. It is false
 // while a sealed step has committed and [Step.Commit] has yet to say so.
 func (g *Group) StateWanted() bool {
 	j := g.job

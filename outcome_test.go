@@ -419,3 +419,67 @@ func TestAWillIsLeftForAHostWhoseFirstHostHasCrashed(t *testing.T) {
 		}
 	})
 }
+
+func TestAResultThatChangesDuringADoubtIsNotHandedOver(t *testing.T) {
+	perform(t, 1, 2, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1))
+		step, _ := jobs[1].Begin(s.Context())
+		dst := []int64{0}
+		AllReduce(s.Context(), step, groups[1], dst, []int64{42}, Sum)
+		voteThenLoseTouch(s, jobs, apart(hostOf(0, 1)), step.Seal)
+		if err := step.Commit(s.within(time.Second)); !isDoubt(err) {
+			s.Fatal(err)
+		}
+		dst[0] ^= 1
+		s.drop(nil)
+		if err := step.Resolve(s.Context()); !errors.Is(err, net.ErrClosed) || !strings.Contains(err.Error(), "changed in dst") {
+			s.Errorf("42 committed, dst holds %d, and the host is told %v", dst[0], err)
+		}
+	})
+}
+
+// Only the next view tells a/1 of the commit, and the new b/1 hears of that view first.
+func TestAFetchWaitsForAPeerThatHasYetToHearOfTheCommit(t *testing.T) {
+	perform(t, 2, 2, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1))
+		var steps [4]*Step
+		for i, job := range jobs {
+			steps[i], _ = job.Begin(s.Context())
+			AllReduce(s.Context(), steps[i], groups[i], []int64{0}, []int64{21}, Sum)
+		}
+		together(2, func(i int) { steps[i].Seal() })
+		time.Sleep(time.Second)
+		s.actors[0].kill()
+		together(2, func(i int) { steps[2+i].Seal() })
+		time.Sleep(100 * time.Millisecond)
+		s.actors[3].kill()
+		s.slowDisks(300*time.Millisecond, 0)
+		time.AfterFunc(600*time.Millisecond, func() { // the view is then being accepted
+			s.drop(func(from, to mesh.Host) bool { return from.ID == 0 && to == hostOf(0, 1) })
+			time.Sleep(5 * time.Second)
+			s.drop(nil)
+		})
+		jobs, groups = s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 1))
+		sum := make([]byte, 8)
+		if err := jobs[1].Fetch(s.within(time.Minute), groups[1], 0, sum); err != nil || sum[0] != 42 {
+			s.Errorf("it has fetched %v: %v", sum, err)
+		}
+	})
+}
+
+func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		jobs, _ := s.joinAll(elasticAt("ab", 1), s.boot(0, 0), s.boot(1, 0))
+		first, _ := jobs[0].Begin(s.Context())
+		second, _ := jobs[1].Begin(s.Context())
+		second.Seal()
+		time.Sleep(time.Second)
+		s.hold(0, 1, 500*time.Millisecond)
+		first.Seal()
+		time.Sleep(100 * time.Millisecond)
+		jobs[1].Withdraw()
+		if err := errors.Join(first.Commit(s.Context()), second.Commit(s.Context())); err != nil || len(first.Members()) != 2 || !jobs[1].Behind() {
+			s.Errorf("the step has ended among %v: %v", first.Members(), err)
+		}
+	})
+}

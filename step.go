@@ -305,7 +305,8 @@ func (s *Step) conclude(ctx context.Context) error {
 }
 
 // Resolve waits for the outcome of a step that is in doubt, and gives it as
-// [Step.Commit] does. If it has committed, every dst holds its result.
+// [Step.Commit] does. If it has committed, every dst holds its result. It checks
+// that, so no dst may be modified or freed until it has given the outcome.
 func (s *Step) Resolve(ctx context.Context) error {
 	err := s.awaitOutcome(ctx)
 	doubt, _ := errors.AsType[*InDoubtError](err)

@@ -345,6 +345,7 @@ class Job:
             state[start:stop] = dst.bytes
         self._fetched.reset()
         self.commits, self.members, self.behind = reply["commits"], reply["members"], False
+        self.state_wanted = False
         return state
 
     def finish(self) -> None:

@@ -110,6 +110,19 @@ def test_a_rank_that_dies_takes_its_site_out(team):
     assert len(set(each(carry_on, jobs))) == 1
 
 
+def test_a_rank_that_dies_after_asking_to_commit_takes_its_site_out_at_once(team):
+    """Or other sites would count on its state, and give up their own."""
+    jobs = team.join(local_size=2, min_sites=2)
+    dying, other = (job.step() for job in jobs[4:])
+    for step in (dying, other):
+        step.all_reduce(np.ones(4, np.float32))
+    dying._ask(PATIENT)
+    time.sleep(0.5)  # for the agent to read that
+    jobs[4]._connection.close(goodbye=False)
+    with pytest.raises(braid.ExcludedError):
+        other.commit()  # though no other site has begun the step
+
+
 def test_a_spare_takes_a_dead_hosts_place(lab, team):
     east, west, north = team.join(min_sites=2)
     each(add, [east, west, north])

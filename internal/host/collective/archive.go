@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -35,6 +36,7 @@ type archive struct {
 	commits uint64 // of the state
 	blobs   map[transfer.Name]*transfer.Blob
 	overrun bool // it has outgrown its bound, and keeps no results
+	closed  bool // it is a reserve, and takes no more states
 	bytes   struct{ state, results int }
 }
 
@@ -52,8 +54,8 @@ func (e *Elastic) nameAfter(commits uint64, kind uint8, group uint32) transfer.N
 
 // StateWanted reports whether a site is waiting for a group's state as it is now.
 func (e *Elastic) StateWanted(group uint32) bool {
-	a := e.archive
-	return a != nil && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
+	a := cmp.Or(e.archive, e.reserve)
+	return a != nil && !a.closed && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
 }
 
 // Returning reports whether the members keep a state, or results, for some site.
@@ -65,8 +67,9 @@ func (e *Elastic) Returning() bool {
 // ShareState keeps a group's state, as it is after so many commits, if it is wanted.
 func (e *Elastic) ShareState(group uint32, commits uint64, state *transfer.Blob) {
 	if commits == e.applied && e.StateWanted(group) {
-		e.archive.blobs[e.blobName(blobState, group)] = state
-		e.archive.bytes.state += state.Size()
+		a := cmp.Or(e.archive, e.reserve)
+		a.blobs[e.blobName(blobState, group)] = state
+		a.bytes.state += state.Size()
 	}
 }
 
@@ -132,6 +135,9 @@ func (e *Elastic) keepResults(s *Step) {
 
 // find is the job's part of the engine's transfer.Store.
 func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
+	if r := e.reserve; r != nil && name == e.nameAfter(r.commits, blobState, name.Group) {
+		return r.blobs[name], !r.closed
+	}
 	if name.Kind == blobResults && name.Index == uint32(e.Founding()) {
 		blob = e.arrears.find(name.Number, name.Group)
 	}

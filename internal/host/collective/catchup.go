@@ -69,6 +69,7 @@ type States map[uint32]*transfer.Download
 // gives up its site's seat first: it can only be calling because it has lost its state.
 func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
 	e.job.now = now
+	e.closeReserve(groups)
 	if c := e.catchUp; e.states == nil && (c == nil || c.loaded || !slices.Equal(groups, c.groups)) {
 		e.fallBehind(now)
 		e.catchUp = &catchUp{elastic: e, groups: groups, ahead: 1}
@@ -103,11 +104,15 @@ func (c *catchUp) get(now time.Time, kind uint8, commits uint64, urgent bool) (b
 	return b
 }
 
-// peers returns a group's hosts at the other members.
+// peers returns a group's hosts at the other members. A member that is being mended also asks those that hold it in reserve.
 func (c *catchUp) peers(group uint32) (peers []mesh.Host) {
 	engine := c.elastic.job.engine
+	sites := c.elastic.ledger.Reserves()
 	for _, seat := range c.elastic.ledger.Seats() {
-		h := seat.Hosts[int(group)%len(seat.Hosts)]
+		sites = append(sites, seat.Hosts)
+	}
+	for _, hosts := range sites {
+		h := hosts[int(group)%len(hosts)]
 		if h.Site != engine.transport.Self().Site && engine.knows(h) {
 			peers = append(peers, h)
 		}

@@ -22,6 +22,7 @@ type Elastic struct {
 	current bool
 	applied uint64
 	archive *archive // while a site is catching up
+	reserve *archive // see reserve.go
 	arrears arrears
 	late    lateness
 	owing   bool     // the last commit lacked a site that is owed its results
@@ -114,6 +115,7 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 	j, is := e.job, e.seen
 	j.endDecidedStep()
 	if is.exclusions != was.exclusions {
+		e.beginReserve(was)
 		e.fallBehind(now)
 	} else if is.lapse != was.lapse {
 		e.lapse(now)
@@ -136,6 +138,7 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 	}
 	e.followKept()
 	e.followOwed()
+	e.followReserve()
 }
 
 func (e *Elastic) stopCatchingUp() {
@@ -145,16 +148,21 @@ func (e *Elastic) stopCatchingUp() {
 	}
 }
 
-// Withdraw gives up the site's seat, because the caller has lost its state.
+// Withdraw gives up the site's seat, because the caller has lost its state. A vote that it has cast stands, and the step gets its true outcome.
 func (e *Elastic) Withdraw(now time.Time) {
 	e.job.now, e.states = now, nil
+	e.dropReserve()
 	if e.current { // an older state could lead it the same way again
 		e.leastState = max(e.leastState, e.applied)
 	}
 	if c := e.catchUp; c != nil && c.loaded && e.applied == c.commits { // the caller has no use for this one
 		e.leastState = max(e.leastState, e.ledger.Commits())
 	}
-	e.fallBehind(now)
+	if s := e.job.step; s != nil && s.voted && s.replay == nil {
+		e.dropState(now)
+	} else {
+		e.fallBehind(now)
+	}
 	e.job.settle(now)
 }
 
@@ -173,11 +181,15 @@ func (e *Elastic) Retire(now time.Time) bool {
 // Retired reports whether it has. It must then not catch up.
 func (e *Elastic) Retired() bool { return e.retired }
 
-// fallBehind gives up the caller's state, and any step that it has open.
-func (e *Elastic) fallBehind(now time.Time) {
+func (e *Elastic) dropState(now time.Time) {
 	e.current, e.archive, e.late, e.arrears = false, nil, lateness{}, arrears{}
 	e.stopCatchingUp()
 	e.ledger.Resign(now)
+}
+
+// fallBehind gives up the caller's state, and any step that it has open.
+func (e *Elastic) fallBehind(now time.Time) {
+	e.dropState(now)
 	if s := e.job.step; s != nil {
 		s.excluded = true
 		s.end(commit.Outcome{})

@@ -43,6 +43,8 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 		return nil, false
 	case j.elastic != nil:
 		return j.elastic.find(name)
+	case j.step != nil && j.step.number == name.Number: // the asker has heard of the commit first
+		return nil, true
 	// Only the last commit's buffers may be read. Earlier ones have been given back, and may have been unmapped.
 	case name.Kind != blobResult || j.last == nil || j.last.number != name.Number || !j.has(asker):
 		return nil, false

@@ -366,6 +366,7 @@ func (j *Job) Close() {
 	j.last = nil
 	clear(j.residuals)
 	if j.elastic != nil {
+		j.elastic.dropReserve()
 		j.elastic.archive, j.elastic.catchUp, j.elastic.states, j.elastic.arrears = nil, nil, nil, arrears{}
 	}
 	j.dropEarly(func(opName) bool { return true })

@@ -92,12 +92,8 @@ func (t *Task) reviewed(now time.Time) {
 }
 
 // LastLook returns checks that a committed step's results are still in dst, for a vote may have waited long for its outcome.
-// They need no lock, and may run side by side. They read nothing once the job has closed,
-// and there are none if the step gave its buffers back while in doubt.
+// They need no lock, and may run side by side. They read nothing once the job has closed.
 func (s *Step) LastLook() (checks []func() error) {
-	if !s.lent {
-		return nil
-	}
 	for _, o := range s.ops {
 		for from := 0; from < len(o.pieces); from += reviewBatch {
 			checks = append(checks, func() error { return o.lookAt(from, min(from+reviewBatch, len(o.pieces))) })

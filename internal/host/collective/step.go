@@ -37,7 +37,6 @@ type Step struct {
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
-	lent          bool // it still had its buffers then, and has not been detached since
 	excluded      bool // the job went on without this site
 	outcome       commit.Outcome
 	request       commit.Fault // the abort that the caller asked for
@@ -265,7 +264,6 @@ func (s *Step) inPresentView() bool {
 // Detach stops the step's work and gives its buffers back, whatever its outcome will be.
 // When it returns no worker and no port is touching them, and none will.
 func (s *Step) Detach() {
-	s.lent = false
 	if s.detached {
 		return
 	}
@@ -285,9 +283,7 @@ func (s *Step) end(outcome commit.Outcome) {
 	j := s.job
 	s.StopTiming(j.now)
 	s.decided, s.outcome, j.step = true, outcome, nil
-	lent := !s.detached
 	s.Detach()
-	s.lent = lent
 	if outcome.Committed {
 		s.advanceResiduals()
 		s.adoptOpenings()

@@ -46,6 +46,7 @@ func (d *delegate) sumUpWounds(a *assembly) {
 	d.wounds = wounds{}
 	seat, seated := e.record.seatOf(a.self)
 	if !seated {
+		d.site.inReserve = d.inReserve()
 		return
 	}
 	member := e.standing.seat != 0
@@ -93,11 +94,14 @@ func (d *delegate) mendable(a *assembly) bool {
 		return false
 	}
 	// Groups are dealt to each site's hosts in turn, until all come round together.
+	exits := a.record.exitsSinceCommit()
 	for group := 1; group < maxDealt; group++ {
-		if a.where(func(m attendee) bool { return group%len(m.seat.Hosts) != 0 }) == 0 {
+		if a.where(func(m attendee) bool { return group%len(m.seat.Hosts) != 0 }) == 0 &&
+			!slices.ContainsFunc(exits, func(x exit) bool { return group%len(x.hosts) != 0 }) {
 			break
 		}
-		if a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) == 0 {
+		if a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) == 0 &&
+			!slices.ContainsFunc(exits, func(x exit) bool { return d.mayKeep(x, group) }) {
 			return false
 		}
 	}

@@ -77,6 +77,8 @@ type news struct {
 	prepared bool         // the panel has promised it
 	acceptor acceptor[ruling]
 	hasVoted bool // in this round, even if a host has restarted since
+
+	inReserve hostList `since:"3"` // to a delegate: see reserve.go
 }
 
 // decodeNotice parses a notice. The result does not refer to b.

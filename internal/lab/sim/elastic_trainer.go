@@ -150,6 +150,7 @@ func (t *elasticTrainer) close() {
 func (t *elasticTrainer) catchUp() {
 	t.job.judgeFetch(t)
 	t.behindAt = cmp.Or(t.behindAt, t.world.now)
+	t.shareStates()
 	t.elastic.CatchUp(t.now(), t.groups)
 	states := t.elastic.TakeStates()
 	if states == nil {
@@ -281,16 +282,20 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	default:
 		j.witnessAbort(a, o.Fault)
 	}
+	t.shareStates()
+	t.compute()
+}
+
+func (t *elasticTrainer) shareStates() {
 	for _, group := range t.groups {
 		if t.elastic.StateWanted(group) {
-			state := j.state(t.history, group)
+			state := t.job.state(t.history, group)
 			if t.damagesState {
 				state[0]++
 			}
 			t.elastic.ShareState(group, t.elastic.Applied(), transfer.NewBlob(state))
 		}
 	}
-	t.compute()
 }
 
 // compute rests before a step, unless the others have already committed that.

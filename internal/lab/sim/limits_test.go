@@ -22,7 +22,6 @@ func TestARingOfOneWayLinksIsAPath(t *testing.T) {
 }
 
 func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) {
-	known.Issue(t, "left-out-site-gives-up-its-state", "the job was lost, though every part")
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	s.kill(s.hostAt[1][0])
@@ -32,6 +31,7 @@ func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) 
 	s.start(s.hostAt[0][1])
 	s.wait(10 * time.Second)
 	s.expect(j.tally.Lost == 0, "the job was lost, though every part had a host that lived")
+	s.outlives(j)
 }
 
 // Every part of the state is still held, by the hosts of its group at other sites.

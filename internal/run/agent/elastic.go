@@ -23,7 +23,9 @@ func (j *job) elastic() bool { return j.spec.MinSites > 0 }
 
 // withdraw gives up the site's place, because a rank has lost its state.
 func (j *job) withdraw(rank int) {
-	j.lib.Withdraw()
+	if !j.lib.Behind() { // or else it would drop the state that the ranks have left in reserve
+		j.lib.Withdraw()
+	}
 	if s := j.stepOf(rank); isClosed(s.wanted) {
 		s.abort(j.rankName(rank) + " is catching up") // this only stops the wait for its vote
 	}

@@ -127,6 +127,9 @@ func (j *job) vacate(rank int, died bool) {
 			j.leaveWord(why)
 		}
 		if j.stepOf(rank).hasVoted(rank) {
+			if died && slices.Contains(j.lib.Members(), j.self.Site) {
+				j.lib.Withdraw() // at once, or other sites would count on a state that has gone
+			}
 			j.settle(rank)
 		}
 		if j.elastic() { // the others go on without this site, and abort nothing

@@ -1,0 +1,79 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Until the members commit without a site that they have left out, its hosts still have the job's state. They keep it in
+// reserve, even while they catch up, and a member that loses the only other copy of some part is mended from there (mending.go).
+
+// InReserve reports whether this host has no seat, and keeps the state after every commit or may yet be given it by its caller.
+func (e *Elastic) InReserve() bool { return e.standing.seat == 0 && e.reserve == e.Commits()+1 }
+
+// DropReserve says that it does not.
+func (e *Elastic) DropReserve() { e.reserve = 0 }
+
+// Reserves returns the hosts of each site that may keep one, if this site is a member.
+func (e *Elastic) Reserves() (sites [][]mesh.Host) {
+	if !e.record.sites().Has(e.cfg.Self.Site) {
+		return nil
+	}
+	for _, x := range e.record.exitsSinceCommit() {
+		sites = append(sites, x.hosts)
+	}
+	return sites
+}
+
+// exitsSinceCommit returns those of the sites that have no seat, and have missed no commit.
+func (r *record) exitsSinceCommit() (exits []exit) {
+	for _, x := range r.exits {
+		if x.commits == r.steps.commits && !r.sites().Has(x.site()) {
+			exits = append(exits, x)
+		}
+	}
+	return exits
+}
+
+// inReserve returns the hosts of this site that may keep one.
+func (d *delegate) inReserve() (hosts hostList) {
+	e := d.host
+	if !slices.ContainsFunc(e.record.exitsSinceCommit(), func(x exit) bool { return x.site() == e.cfg.Self.Site }) {
+		return nil
+	}
+	hosts = e.ownReserve()
+	for _, c := range d.hosts() {
+		n := c.last
+		keeps := n == nil || (!n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)))
+		if keeps && e.post.now.Sub(c.heard) < keepTime {
+			hosts = append(hosts, c.host)
+		}
+	}
+	return hosts
+}
+
+func (e *Elastic) ownReserve() hostList {
+	if !e.InReserve() {
+		return nil
+	}
+	return hostList{e.cfg.Self}
+}
+
+// mayKeep reports whether a site that has been left out may have a group's state in reserve.
+func (d *delegate) mayKeep(x exit, group int) bool {
+	p, holder := d.host.post, x.hosts[group%len(x.hosts)]
+	c := cmp.Or(p.speaker(x.site()), p.remote(x.hosts[0]))
+	if c == nil || p.now.Sub(c.heard) >= keepTime {
+		return false
+	}
+	switch n := c.last; {
+	case n != nil && (n.leaving || n.failure != healthy):
+		return false
+	case n == nil || !n.record.exists(): // its first host has restarted, and has yet to speak for the rest
+		return holder != x.hosts[0]
+	default:
+		return n.record.job == p.record.job && (n.record.sites().Has(x.site()) || slices.Contains(n.inReserve, holder))
+	}
+}

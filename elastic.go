@@ -19,6 +19,8 @@ func (cfg *JobConfig) checkElastic() error {
 	switch {
 	case cfg.MinSites < 0 || cfg.MinSites > mesh.MaxSites:
 		return fmt.Errorf("MinSites is %d; give 0 for all sites or none, or up to %d", cfg.MinSites, mesh.MaxSites)
+	case cfg.Groups < 0:
+		return fmt.Errorf("the job cannot have %d groups; give their number, or 0 to leave it unchecked", cfg.Groups)
 	case cfg.Grace < 0:
 		return fmt.Errorf("the grace is %v; give 0 to wait for every site", cfg.Grace)
 	case cfg.MinSites == 0 && cfg.Grace > 0:

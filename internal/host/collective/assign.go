@@ -207,6 +207,8 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	case cfg.Schedule == Auto && j.travelling(s.missing+s.unheard) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
+	case o.spec.multipliesFloats():
+		return stars, how
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		slow := o.slowMember()
 		// A star adds the same terms in the same order wherever its root is.

@@ -58,7 +58,7 @@ func (o *Op) open(now time.Time) {
 		return
 	}
 	agreed, g := o.opening(), o.strand()
-	for ; o.spec.Kind == AllReduce && o.assigned < len(o.slices); o.assigned++ {
+	for ; o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && o.assigned < len(o.slices); o.assigned++ {
 		size := o.slices[o.assigned].size
 		at := g.covered + phased(o.name.group, size)
 		if at >= agreed.Bytes {

@@ -65,6 +65,10 @@ func (s Spec) String() string {
 func (s Spec) reduces() bool { return s.Kind == AllReduce || s.Kind == Barrier || !s.spreads() }
 func (s Spec) spreads() bool { return s.Kind != ReduceScatter && s.Kind != Reduce }
 
+// multipliesFloats reports whether every input must reach the root as it is. A partial product
+// cannot travel: it may be far outside its type's range, though the whole is within it.
+func (s Spec) multipliesFloats() bool { return s.Type.Rule() == tensor.Multiply && !s.Type.Integer() }
+
 // pairwise reports whether each slice goes from one member to one other, and so needs no trees.
 func (s Spec) pairwise() bool { return s.Kind == Gather || s.Kind == Scatter || s.Kind == AllToAll }
 

@@ -28,6 +28,10 @@ func combine(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overfl
 			}
 			putInteger(dst[at:at+size], value)
 		}
+	case t.Rule() == Multiply:
+		for at := 0; at < len(dst); at += size {
+			putFloat(dst[at:], t, multiplyFloats(terms, at, t))
+		}
 	default:
 		for at := 0; at < len(dst); at += size {
 			value := getFloat(terms[0].Data[at:], t)
@@ -66,14 +70,21 @@ func addF64(terms []Term, at int, divisor float64) (total float64, overflowed bo
 	return total, math.IsInf(total, 0)
 }
 
-func combineFloats(rule Rule, a, b float64) float64 {
-	switch rule {
-	case Min:
-		return min(a, b)
-	case Max:
-		return max(a, b)
+// multiplyFloats multiplies one element of each term. It keeps the exponent apart, so only the result can be out of range.
+func multiplyFloats(terms []Term, at int, t DType) float64 {
+	product, exponent := 1.0, 0
+	for _, term := range terms {
+		fraction, power := math.Frexp(getFloat(term.Data[at:], t))
+		product, exponent = product*fraction, exponent+power
 	}
-	return a * b
+	return math.Ldexp(product, exponent)
+}
+
+func combineFloats(rule Rule, a, b float64) float64 {
+	if rule == Min {
+		return min(a, b)
+	}
+	return max(a, b)
 }
 
 func combineIntegers(rule Rule, a, b int64) int64 {

@@ -16,8 +16,8 @@ import (
 var (
 	// ErrRefused means that nobody listens on the port that was dialled.
 	ErrRefused = stream.ErrRefused
-	// ErrReset means that the far end aborted the stream, closed it with more
-	// still to come, or restarted.
+	// ErrReset means that the far end aborted the stream, closed it with bytes
+	// unread or still to come, or restarted.
 	ErrReset = stream.ErrReset
 )
 
@@ -111,6 +111,7 @@ func (c *Conn) transfer(op string, d *deadline, try func(now time.Time) (done bo
 }
 
 // Read implements [net.Conn]. It returns [io.EOF] only after every byte that the far end wrote.
+// If that end has closed the stream without reading all that was written here, [ErrReset] takes its place.
 func (c *Conn) Read(p []byte) (n int, err error) {
 	err = c.transfer("read", &c.read, func(now time.Time) (done bool, err error) {
 		n, err = c.stream.Read(now, p[:min(len(p), maxCopy)])

@@ -29,6 +29,7 @@ var (
 )
 
 // Every message starts with its kind, the receiver's ID for the stream, and one number.
+// From a stream that its user has closed, a stop or a last then has one more than the bytes that were read.
 const (
 	kindOpen   = iota + 1 // the ID is the dialler's own; the number is the port
 	kindAccept            // the acceptor's ID
@@ -43,7 +44,7 @@ const (
 	hasAll  = 1
 	hasOnly = 2 // plus the bytes that it has: it wanted the rest, which is lost
 
-	headSize = wire.MessageOverhead + 17
+	headSize = wire.MessageOverhead + 25
 )
 
 const (
@@ -168,13 +169,26 @@ func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
 	return s
 }
 
-func (m *Mux) head(b []byte, to mesh.Host, kind byte, id, number uint64) []byte {
-	b, draft := m.transport.Protocol(to).Begin(b)
-	return draft.End(wire.AppendU64s(append(b, kind), id, number))
+func (m *Mux) head(b []byte, to mesh.Host, kind byte, id, number, closedAt uint64) []byte {
+	protocol := m.transport.Protocol(to)
+	b, draft := protocol.Begin(b)
+	b = wire.AppendU64s(append(b, kind), id, number)
+	if tellsOfClose(protocol, kind) {
+		b = wire.AppendU64s(b, closedAt)
+	}
+	return draft.End(b)
+}
+
+func tellsOfClose(p wire.Protocol, kind byte) bool {
+	return p >= 3 && (kind == kindStop || kind == kindLast)
 }
 
 func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64) *transport.Message {
-	msg := &transport.Message{To: to, Type: transport.TypeStream, Head: m.head(make([]byte, 0, headSize), to, kind, id, number)}
+	return m.sendHead(now, to, m.head(make([]byte, 0, headSize), to, kind, id, number, 0))
+}
+
+func (m *Mux) sendHead(now time.Time, to mesh.Host, head []byte) *transport.Message {
+	msg := &transport.Message{To: to, Type: transport.TypeStream, Head: head}
 	m.transport.Send(now, msg)
 	return msg
 }
@@ -182,7 +196,7 @@ func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64)
 // turnAway answers a message that belongs to no stream. The answer keeps no
 // state here, so that a flood of such messages costs no memory.
 func (m *Mux) turnAway(now time.Time, to mesh.Host, kind byte, id uint64) {
-	m.transport.Post(now, to, transport.TypeStream, m.head(nil, to, kind, id, 0), nil)
+	m.transport.Post(now, to, transport.TypeStream, m.head(nil, to, kind, id, 0, 0), nil)
 }
 
 // Deliver implements transport.Handler.
@@ -190,6 +204,10 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 	r := wire.NewReader(payload)
 	outside := r.Enter()
 	kind, id, number := r.U8(), r.U64(), r.U64()
+	var closedAt uint64
+	if tellsOfClose(r.Protocol(), kind) {
+		closedAt = r.U64()
+	}
 	r.Leave(outside)
 	if r.Err() != nil || kind < kindOpen || kind > kindResume {
 		return transport.Invalid
@@ -207,6 +225,7 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 		}
 		return turnDown(r.Rest())
 	}
+	s.farClosedAt = max(s.farClosedAt, closedAt)
 	return s.deliver(now, kind, number, r.Rest(), f)
 }
 

@@ -132,6 +132,8 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 	switch {
 	case s.closed:
 		return 0, net.ErrClosed
+	case in.complete() && in.read == in.end && s.leftUnread():
+		return 0, ErrReset
 	case in.complete() && in.read == in.end:
 		return 0, io.EOF
 	case s.err != nil && in.ready.Len() == 0:

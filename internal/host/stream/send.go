@@ -265,7 +265,7 @@ func (s *Stream) issue(now time.Time) {
 		c.start = max(o.tag, pool.clock)
 		o.tag = c.start + int64(c.size)*shortWeight/o.weight()
 		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag, Background: s.background,
-			Head: s.mux.head(c.head[:0], s.peer, kind, s.peerID, c.offset), Body: c.buffer.B[:c.size], Owner: c}
+			Head: s.head(c.head[:0], kind, c.offset), Body: c.buffer.B[:c.size], Owner: c}
 		c.resumes = o.resumes
 		o.issued++
 		o.queued++

@@ -26,6 +26,7 @@ type Stream struct {
 	gone        bool // from the mux
 	short       bool // the far end ended or shut without all that was written
 	forgone     bool
+	farClosedAt uint64 // once the far end has closed, one more than the bytes that it read
 	background  bool
 	err         error
 	created     time.Time
@@ -61,8 +62,19 @@ func (s *Stream) abandoned(now time.Time) bool {
 }
 
 func (s *Stream) control(now time.Time, kind byte, number uint64) *transport.Message {
-	return s.mux.control(now, s.peer, kind, s.peerID, number)
+	return s.mux.sendHead(now, s.peer, s.head(make([]byte, 0, headSize), kind, number))
 }
+
+func (s *Stream) head(b []byte, kind byte, number uint64) []byte {
+	var closedAt uint64
+	if s.closed {
+		closedAt = 1 + s.in.read
+	}
+	return s.mux.head(b, s.peer, kind, s.peerID, number, closedAt)
+}
+
+// leftUnread reports whether the far end has closed the stream without reading all that was written here.
+func (s *Stream) leftUnread() bool { return s.farClosedAt > 0 && s.farClosedAt-1 < s.out.written }
 
 func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f *wire.Frame) transport.Verdict {
 	switch {
@@ -128,7 +140,7 @@ func (s *Stream) confirm(now time.Time) bool {
 }
 
 // Close ends both directions. What was written is still delivered. If the far
-// end has more to write, it gets an error.
+// end has written more than was read here, or writes more, it gets an error.
 func (s *Stream) Close(now time.Time) {
 	if s.closed {
 		return

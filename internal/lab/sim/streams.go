@@ -143,6 +143,8 @@ func (e *streamEnd) broken() bool {
 	return e.flow.to.lives > 1 || !e.flow.to.running()
 }
 
+func (e *streamEnd) leftUnread() bool { return e.peer.closed && e.peer.read < e.written }
+
 func (e *streamEnd) work() {
 	f, s := e.flow, e.stream
 	switch {
@@ -177,7 +179,9 @@ func (e *streamEnd) readSome() {
 		switch {
 		case e.sawEOF && (!e.peer.wroteAll || e.read != e.peer.written):
 			w.violate("%v: a clean end after %d bytes of %d (writer closed: %v)", f, e.read, e.peer.written, e.peer.wroteAll)
-		case err != nil && !e.sawEOF && !e.broken():
+		case e.sawEOF && e.peer.ending == closeFull && e.leftUnread():
+			w.violate("%v: a clean end, though the far end closed after reading %d bytes of %d", f, e.peer.read, e.written)
+		case err != nil && !e.sawEOF && !e.broken() && !(e.leftUnread() && e.read == e.peer.written):
 			w.violate("%v: read failed for no reason: %v", f, err)
 		case n == 0:
 			return

@@ -98,12 +98,16 @@ func (c *certCommand) completeNodes(*cobra.Command, []string, string) ([]string,
 
 func (c *certCommand) issue(out io.Writer, store *config.Store, nodes []pki.Identity) error {
 	for _, id := range nodes {
+		kept := store.HasNodeFile(id)
 		if err := store.Issue(id, c.lifetime()); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Issued %s. Copy %s to its machine.\n", id, filepath.Dir(config.NodeFile(c.dir, id)))
+		if !kept && id.Role != pki.Operator {
+			fmt.Fprintln(out, "Its node.yaml is new, with default settings. First add any that the machine's copy has.")
+		}
 	}
-	return nil
+	return store.Publish()
 }
 
 func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Identity) error {
@@ -122,7 +126,7 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 		}
 	}
 	// One lost folder must not leave all the later nodes to expire.
-	var failures []error
+	failures := []error{store.Publish()}
 	for _, id := range nodes {
 		if err := store.Renew(id, c.lifetime()); err != nil {
 			failures = append(failures, err)

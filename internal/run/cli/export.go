@@ -64,6 +64,7 @@ func foldersToExport(dir, site string, roleNames []string) ([]config.NodeFolder,
 		}
 		roles = append(roles, role)
 	}
+	defer config.Lock(dir)()
 	store, err := config.OpenStore(dir)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +26,7 @@ refreshes every copy of that file. It never overwrites a key.`,
 			if err != nil {
 				return err
 			}
+			before, _ := config.OpenStore(dir) // Init says why not, unless it is new
 			if err := config.Init(cluster, dir); err != nil {
 				return err
 			}
@@ -37,11 +37,16 @@ refreshes every copy of that file. It never overwrites a key.`,
 			for _, id := range store.Keyless() {
 				warnKeyless(id)
 			}
+			for _, id := range cluster.Nodes() {
+				if before != nil && !before.Cluster().Has(id) && store.HasNodeFile(id) {
+					fmt.Fprintf(cmd.OutOrStdout(), "Added %s. If it has run already, copy its folder here before any export.\n", id)
+				}
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Cluster %s is in %s (sites: %d, nodes: %d).
 Send each site its folders with braid export, and on each machine run one of
   braid relay|agent|controller --config FOLDER/node.yaml
-Keep %s secret and backed up; no node needs it.
-`, cluster.Name, dir, len(cluster.Sites), len(cluster.Nodes()), filepath.Join(dir, "ca"))
+Keep all of %s secret, and back it up after each change: it holds every node's key and settings.
+`, cluster.Name, dir, len(cluster.Sites), len(cluster.Nodes()), dir)
 			return err
 		},
 	}

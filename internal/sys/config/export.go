@@ -49,15 +49,16 @@ func (s *Store) Export(site string, roles []pki.Role) ([]NodeFolder, error) {
 }
 
 func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
-	folder := NodeFolder{Name: folderName(id), Files: map[string][]byte{}}
-	for _, name := range []string{nodeName, clusterName, authorityName, certificateName, keyName, revocationsName} {
+	folder := NodeFolder{Name: folderName(id), Files: map[string][]byte{ // its own copies may be a backup's
+		clusterName: s.clusterYAML, authorityName: s.authority.Certificate(), revocationsName: s.revoked.PEM()}}
+	for _, name := range []string{nodeName, certificateName, keyName} {
 		data, err := os.ReadFile(s.nodePath(id, name))
 		if err != nil {
 			return folder, err
 		}
 		folder.Files[name] = data
 	}
-	folder.Files[nodeName] = seal(folder.Files[nodeName])
+	folder.Files[nodeName] = seal(unseal(folder.Files[nodeName]))
 	return folder, nil
 }
 
@@ -67,6 +68,14 @@ const sealHeading = "# Do not edit this copy: braid export will replace it. Chec
 
 func seal(data []byte) []byte {
 	return fmt.Appendf(nil, "%s%08x\n%s", sealHeading, crc32.ChecksumIEEE(data), data)
+}
+
+// unseal is for a node file that has been copied back from its machine.
+func unseal(data []byte) []byte {
+	if bytes.HasPrefix(data, []byte(sealHeading)) {
+		_, data, _ = bytes.Cut(data, []byte("\n"))
+	}
+	return data
 }
 
 func checkSeal(path string, data []byte) error {
@@ -80,8 +89,5 @@ func checkSeal(path string, data []byte) error {
 
 // Keyless lists the nodes of the cluster file that are revoked, and so get no folder until Issue gives them a new key.
 func (s *Store) Keyless() []pki.Identity {
-	return slices.DeleteFunc(s.cluster.Nodes(), func(id pki.Identity) bool {
-		status, _ := s.Status(id) // whoever needs the node's folder reports this
-		return !status.Revoked
-	})
+	return slices.DeleteFunc(s.cluster.Nodes(), func(id pki.Identity) bool { return !s.isRevoked(id) })
 }

@@ -102,6 +102,9 @@ func readOrCreateKey(path string) ([]byte, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
+	if err := MakeFolder(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	key, err = pki.NewKey()
 	if err != nil {
 		return nil, err

@@ -2,10 +2,10 @@ package config
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/sys/pki"
@@ -29,10 +29,10 @@ func Init(given *Cluster, dir string) error {
 	if err := checkControllerStays(c, dir); err != nil {
 		return err
 	}
-	if err := checkForwardsStay(c, dir); err != nil {
+	if err := checkHostsStart(c, dir); err != nil {
 		return err
 	}
-	last, err := lastPublished(dir)
+	before, last, err := lastPublished(dir)
 	if err != nil {
 		return err
 	}
@@ -49,6 +49,9 @@ func Init(given *Cluster, dir string) error {
 	if err := createAuthority(c.Name, dir); err != nil {
 		return fmt.Errorf("create authority: %w", err)
 	}
+	if err := createKeys(c, before, dir); err != nil {
+		return err
+	}
 	if err := writeSiteIDs(filepath.Join(folder, siteIDsName), siteIDs); err != nil {
 		return err
 	}
@@ -59,24 +62,22 @@ func Init(given *Cluster, dir string) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range c.Nodes() {
-		if err := s.addIfNew(id); err != nil {
-			return fmt.Errorf("%s: %w", id, err)
-		}
+	if err := s.finishFolders(); err != nil {
+		return err
 	}
-	return s.publish()
+	return cmp.Or(s.Publish(), s.checkNoneLost())
 }
 
-// lastPublished returns the newest cluster file in dir, or nil if there is none.
-func lastPublished(dir string) (*Cluster, error) {
+// lastPublished opens dir and returns its newest cluster file. Both are nil if there is none.
+func lastPublished(dir string) (*Store, *Cluster, error) {
 	if missing(filepath.Join(dir, authorityFolder, clusterName)) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	s, err := OpenStore(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.cluster, nil
+	return s, s.cluster, nil
 }
 
 // checkControllerStays guards the one folder whose name does not hold its site.
@@ -89,8 +90,8 @@ func checkControllerStays(c *Cluster, dir string) error {
 	return nil
 }
 
-// checkForwardsStay refuses a cluster in which a host's agent would run on, but never start again.
-func checkForwardsStay(c *Cluster, dir string) error {
+// checkHostsStart refuses a cluster in which a host's agent would run on, but never start again.
+func checkHostsStart(c *Cluster, dir string) error {
 	for _, id := range c.Nodes() {
 		path := NodeFile(dir, id)
 		data, _ := os.ReadFile(path) // with no readable file there is no rule to disagree with
@@ -98,7 +99,8 @@ func checkForwardsStay(c *Cluster, dir string) error {
 		if bad != nil {
 			continue
 		}
-		if err := settings.validateForward(c); err != nil {
+		n := &Node{Identity: id, Cluster: c}
+		if err := n.adoptHostSettings(settings); err != nil {
 			return fmt.Errorf("%s: %w; change that first, or the host could not start with this cluster file", path, err)
 		}
 	}
@@ -139,18 +141,39 @@ func createAuthority(cluster, dir string) error {
 	return replaceFile(filepath.Join(folder, authorityName), authority.Certificate())
 }
 
-// addIfNew gives a node a folder unless it has one. It skips a revoked node
-// whose folder was deleted: only Issue lets such a node back in.
-func (s *Store) addIfNew(id pki.Identity) error {
-	if !missing(s.nodePath(id, nodeName)) {
+// createKeys gives a key to each node that the last cluster file, if there is one, did not list. That comes before
+// the new file is written, so a listed node with no key has lost its folder. Only Issue lets a revoked node back in.
+func createKeys(c *Cluster, last *Store, dir string) error {
+	for _, id := range c.Nodes() {
+		if last != nil && (last.cluster.Has(id) || last.isRevoked(id)) {
+			continue
+		}
+		if _, err := readOrCreateKey(filepath.Join(dir, folderName(id), keyName)); err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// finishFolders writes the rest of each folder that has a key and no certificate.
+func (s *Store) finishFolders() error {
+	for _, id := range s.cluster.Nodes() {
+		if missing(s.nodePath(id, keyName)) || !missing(s.nodePath(id, certificateName)) || s.isRevoked(id) {
+			continue
+		}
+		if err := s.writeNode(id, pki.DefaultLifetime); err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// checkNoneLost names the nodes whose settings may now be only on their machines, where an export of new ones would replace them.
+func (s *Store) checkNoneLost() error {
+	lost := slices.DeleteFunc(s.cluster.Nodes(), func(id pki.Identity) bool { return s.HasNodeFile(id) || s.isRevoked(id) })
+	if len(lost) == 0 {
 		return nil
 	}
-	status, err := s.Status(id)
-	if err != nil && !errors.Is(err, errNeverIssued) {
-		return err
-	}
-	if status.Revoked {
-		return nil
-	}
-	return s.writeNode(id, pki.DefaultLifetime)
+	return fmt.Errorf("the cluster file is written, but %s has lost the node files of %v; copy each one's folder back from its machine or a backup. "+
+		"If no copy is left, braid cert issue makes one with default settings", s.dir, lost)
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,9 +32,16 @@ func (s *Store) learnFromFolders() error {
 		if err != nil {
 			return err
 		}
+		list := data
 		data, _ = read(certificateName)
 		if !s.learnCertificate(entry.Name(), data) {
 			continue // it is no node of this cluster
+		}
+		if unseen && list != nil {
+			_, err = s.authority.ParseRevocations(list)
+		}
+		if err != nil { // it may have been meant to tell of a revocation
+			return fmt.Errorf("%s: %w; copy it again from a running node, or delete it", filepath.Join(s.dir, entry.Name(), revocationsName), err)
 		}
 		data, unseen = read(clusterName)
 		if unseen {

@@ -38,7 +38,7 @@ type Store struct {
 	found       map[pki.Identity]*x509.Certificate // in the nodes' folders
 }
 
-// CertificateStatus describes a node's newest certificate.
+// CertificateStatus describes a node's certificate.
 type CertificateStatus struct {
 	Node    pki.Identity
 	Serial  string
@@ -91,7 +91,7 @@ func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
 			if err := retireKey(key); err != nil {
 				return err
 			}
-		} else if !missing(s.nodePath(id, nodeName)) {
+		} else if s.HasNodeFile(id) && !missing(s.nodePath(id, certificateName)) {
 			return fmt.Errorf("%s already has a key; renew its certificate, or revoke it first to replace the key", id)
 		}
 	}
@@ -164,17 +164,23 @@ func (s *Store) Revoke(ids ...pki.Identity) error {
 		return err
 	}
 	s.revoked = revoked
-	return cmp.Or(s.publish(), unknown)
+	return cmp.Or(s.Publish(), unknown)
 }
 
-// Status describes the newest certificate issued to a node.
+// Status describes the certificate in a node's folder, or else the newest that it was issued.
 func (s *Store) Status(id pki.Identity) (CertificateStatus, error) {
 	certs, err := s.issued(id)
 	if err != nil {
 		return CertificateStatus{}, err
 	}
 	cert := certs[len(certs)-1]
-	return CertificateStatus{id, fmt.Sprintf("%040x", cert.SerialNumber), cert.NotAfter, s.revoked.Has(cert)}, nil
+	held := cmp.Or(s.found[id], cert) // an older one, if the folder has been restored
+	return CertificateStatus{id, fmt.Sprintf("%040x", held.SerialNumber), held.NotAfter, s.revoked.Has(cert) || s.revoked.Has(held)}, nil
+}
+
+func (s *Store) isRevoked(id pki.Identity) bool {
+	status, _ := s.Status(id) // whoever needs the node's folder reports this
+	return status.Revoked
 }
 
 // Nodes lists every node that was ever issued a certificate.
@@ -213,27 +219,26 @@ func (s *Store) issued(id pki.Identity) ([]*x509.Certificate, error) {
 	return certs, nil
 }
 
-// writeNode writes the node file last: a folder that has one is complete.
+// HasNodeFile reports whether the directory holds a node's settings.
+func (s *Store) HasNodeFile(id pki.Identity) bool { return !missing(s.nodePath(id, nodeName)) }
+
+// writeNode writes the certificate last: a folder that has one is complete.
 func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
-	if err := MakeFolder(s.nodePath(id, "")); err != nil {
-		return err
-	}
 	key, err := readOrCreateKey(s.nodePath(id, keyName))
 	if err != nil {
-		return err
-	}
-	if err := s.certify(id, key, lifetime); err != nil {
 		return err
 	}
 	if err := s.publishTo(id); err != nil {
 		return err
 	}
-	if !missing(s.nodePath(id, nodeName)) {
-		return nil
+	if !s.HasNodeFile(id) {
+		data := encodeYAML("Yours to edit, in the directory that braid init wrote: braid export sends that copy over any other. See docs/configuration.md.",
+			nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
+		if err := createFile(s.nodePath(id, nodeName), data, publicMode); err != nil {
+			return err
+		}
 	}
-	data := encodeYAML("Yours to edit, in the directory that braid init wrote: braid export sends that copy over any other. See docs/configuration.md.",
-		nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
-	return createFile(s.nodePath(id, nodeName), data, publicMode)
+	return s.certify(id, key, lifetime)
 }
 
 // certify records a certificate before handing it out, so none escapes Revoke.
@@ -253,9 +258,9 @@ func (s *Store) certify(id pki.Identity, key []byte, lifetime time.Duration) err
 	return replaceFile(s.nodePath(id, certificateName), cert)
 }
 
-// publish refreshes the shared files in every node's folder, even that of a
+// Publish refreshes the shared files in every node's folder, even that of a
 // node no longer in the cluster, which may still be running.
-func (s *Store) publish() error {
+func (s *Store) Publish() error {
 	ids, err := s.Nodes()
 	if err == nil {
 		err = errors.Join(replaceFile(s.authorityPath(revocationsName), s.revoked.PEM()), replaceFile(s.authorityPath(clusterName), s.clusterYAML))

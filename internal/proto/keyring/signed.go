@@ -26,7 +26,7 @@ var ErrForged = errors.New("packet is not signed by its source")
 
 type introduction struct {
 	Share       [shareSize]byte
-	Certificate []byte `most:"4096"`
+	Certificate []byte `most:"32768"`
 }
 
 // Card is the share of a process, as its host's key has vouched for it.

@@ -23,6 +23,8 @@ const (
 	authorityLifetime = 20 * DefaultLifetime
 	// backdate lets a node whose clock is behind accept a new certificate.
 	backdate = time.Hour
+	// mostBans is how many a certificate can name and still fit a host's hello.
+	mostBans = 800
 )
 
 // Authority signs certificates and revocations. Goroutines may share it.
@@ -89,8 +91,12 @@ func (a *Authority) IssueAfter(list *Revocations, id Identity, keyPEM []byte, no
 	if err != nil {
 		return nil, fmt.Errorf("key of %s: %w", id, err)
 	}
+	bans := list.bans[nameHash(id.String())]
+	if len(bans) > mostBans {
+		return nil, fmt.Errorf("%s has been revoked over %d times; give the node another number, or the cluster a new authority", id, mostBans)
+	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: id.String(), OrganizationalUnit: list.bans[nameHash(id.String())]},
+		Subject:               pkix.Name{CommonName: id.String(), OrganizationalUnit: bans},
 		NotBefore:             now.Add(-backdate),
 		NotAfter:              now.Add(lifetime),
 		KeyUsage:              x509.KeyUsageDigitalSignature,

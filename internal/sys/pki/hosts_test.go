@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,4 +79,20 @@ func FuzzHostsCertificate(f *testing.F) {
 			t.Fatalf("%x passes, with another key", certificate)
 		}
 	})
+}
+
+func TestEveryCertificateThatIsIssuedFitsAHello(t *testing.T) {
+	c, key := newTestCluster(), must(NewKey())
+	near, reader := c.node(t, tokyoHost), keyring.New(asHost(c.node(t, Identity{Host, "oslo", 0})), oslo, 1)
+	list := must(c.Revoke(c.revoked, nil, time.Now(), slices.Repeat([]Identity{tokyoHost}, 800)...))
+	if err := near.SetCertificate(must(c.IssueAfter(list, tokyoHost, key, time.Now(), DefaultLifetime)), key); err != nil {
+		t.Fatal(err)
+	}
+	if err := greet(keyring.New(asHost(near), tokyo, 2), reader, 2); err != nil {
+		t.Error(err)
+	}
+	list = must(c.Revoke(list, nil, time.Now(), tokyoHost))
+	if _, err := c.IssueAfter(list, tokyoHost, key, time.Now(), DefaultLifetime); err == nil {
+		t.Error("a certificate is issued past the limit")
+	}
 }

@@ -42,7 +42,7 @@ const stoppedSuffix = ".stopped"
 // Listen opens the agent's socket, replacing one that a dead agent left behind.
 func Listen(path string) (*net.UnixListener, error) {
 	if len(path) > maxSocketPath {
-		return nil, fmt.Errorf("socket path %s is longer than the system's limit of %d bytes: choose a shorter one", path, maxSocketPath)
+		return nil, fmt.Errorf("socket path %s is longer than the system's limit of %d bytes: give --socket a shorter one, or shorten TMPDIR if it is there", path, maxSocketPath)
 	}
 	if Serving(path) {
 		return nil, fmt.Errorf("another agent is serving %s", path)

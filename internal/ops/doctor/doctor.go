@@ -4,7 +4,9 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -13,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/ops/watch"
 	"github.com/braid-net/braid/internal/sys/config"
@@ -54,6 +58,9 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 	}
 	if node.Role == pki.Relay {
 		findings = append(findings, socketBuffers("/proc/sys", node.Cluster.Lanes)...)
+	}
+	if node.StepLog != "" {
+		findings = append(findings, stepLog(node.StepLog))
 	}
 	return slices.Concat(findings, reach(ctx, node), cluster(ctx, node))
 }
@@ -108,6 +115,18 @@ func key(path string) Finding {
 		return Finding{"key", Warn, "every user of this machine can read it", "chmod 600 " + path}
 	}
 	return Finding{Check: "key", Verdict: OK, Detail: "private"}
+}
+
+// stepLog creates nothing, since the node may run as another user.
+func stepLog(path string) Finding {
+	err := unix.Access(path, unix.W_OK)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = unix.Access(filepath.Dir(path), unix.W_OK)
+	}
+	if err != nil {
+		return Finding{"step log", Warn, fmt.Sprintf("%s cannot be written: %v", path, err), "set step_log to a file in a folder that this user can write to"}
+	}
+	return Finding{Check: "step log", Verdict: OK, Detail: path}
 }
 
 // Socket buffers that a lane needs: UDP's to ride out a pause of the relay, and

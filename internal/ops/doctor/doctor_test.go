@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,5 +57,30 @@ func TestACheckThatIsInterruptedDoesNotCallAHostVacant(t *testing.T) {
 	err = CheckVacant(ctx, node)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStepLogThatCannotBeWrittenIsNamed(t *testing.T) {
+	dir := t.TempDir()
+	must(t, config.Init(&config.Cluster{Name: "test", Sites: []config.Site{{Name: "a", Hosts: 1, Relays: []config.Relay{{Addr: "127.0.0.1:1"}}}}}, dir))
+	file := config.NodeFile(dir, pki.Identity{Role: pki.Host, Site: "a"})
+	for log, want := range map[string]Verdict{"steps.jsonl": OK, "gone/steps.jsonl": Warn} {
+		must(t, os.WriteFile(file, []byte("{role: host, site: a, step_log: "+log+"}"), 0o644))
+		if got := Examine(t.Context(), file); !slices.ContainsFunc(got, func(f Finding) bool { return f.Check == "step log" && f.Verdict == want }) {
+			t.Errorf("%s gave %+v", log, got)
+		}
+	}
+}
+
+func TestARelayFailsOnlyIfItsOwnSiteOrEveryOtherIsOutOfReach(t *testing.T) {
+	down := errors.New("no answer")
+	for _, c := range []struct {
+		answers [][]error
+		fails   bool
+	}{{[][]error{{nil}, {nil}, {down}}, false}, {[][]error{{nil}, {down}, {down}}, true}, {[][]error{{down}, {nil}, {nil}}, true}} {
+		got := judgeSites("a", []config.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}, c.answers)
+		if slices.ContainsFunc(got, func(f Finding) bool { return f.Verdict == Fail }) != c.fails {
+			t.Errorf("%v gave %+v", c.answers, got)
+		}
 	}
 }

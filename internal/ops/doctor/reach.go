@@ -26,9 +26,24 @@ func reach(ctx context.Context, node *config.Node) []Finding {
 			sites = append(sites, site)
 		}
 	}
-	return atOnce(sites, func(site config.Site) Finding {
-		return judge(site.Name, atOnce(site.Relays, func(r config.Relay) error { return greet(ctx, node, site.Name, r) }))
-	})
+	return judgeSites(node.Site, sites, atOnce(sites, func(site config.Site) []error {
+		return atOnce(site.Relays, func(r config.Relay) error { return greet(ctx, node, site.Name, r) })
+	}))
+}
+
+// judgeSites only warns of a far site that does not answer, if another does.
+func judgeSites(own string, sites []config.Site, failures [][]error) []Finding {
+	findings, connected := make([]Finding, len(sites)), false
+	for i, site := range sites {
+		findings[i] = judge(site.Name, failures[i])
+		connected = connected || (site.Name != own && findings[i].Verdict != Fail)
+	}
+	for i, site := range sites {
+		if connected && site.Name != own && findings[i].Verdict == Fail {
+			findings[i].Verdict = Warn
+		}
+	}
+	return findings
 }
 
 // atOnce returns what f makes of each item, in order.

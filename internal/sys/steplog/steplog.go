@@ -5,6 +5,7 @@ package steplog
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -24,6 +25,8 @@ const (
 	closeTime = 2 * time.Second
 )
 
+var errNotPlain = errors.New("not a plain file")
+
 // Log is a file, and the one before it, whose name ends in ".1". Goroutines may share it.
 type Log struct {
 	path string
@@ -40,16 +43,17 @@ type Log struct {
 }
 
 // Open starts a log whose two files together stay within so many bytes. It adds to one that exists.
+// Its disk need not work yet.
 func Open(path string, most int64, log *slog.Logger) (*Log, error) {
 	if most < LeastBytes {
 		return nil, fmt.Errorf("a size of %d bytes is too small; give at least %d", most, LeastBytes)
 	}
 	l := &Log{path: path, most: most / 2, log: log, lines: make(chan func() any, queued), closing: make(chan struct{}), done: make(chan struct{})}
-	f, _, err := l.open()
-	if err != nil {
-		return nil, fmt.Errorf("%w; name a file in a folder that this user can write to", err)
+	_, err := l.fill(nil)
+	if errors.Is(err, errNotPlain) {
+		return nil, err
 	}
-	f.Close()
+	l.report(err)
 	go l.run()
 	return l, nil
 }
@@ -105,6 +109,11 @@ func (l *Log) flush(batch ...func() any) {
 		lines, err = l.write(lines)
 	}
 	l.dropped.Add(uint64(len(lines)))
+	l.report(err)
+}
+
+// report warns at the first failure of a series.
+func (l *Log) report(err error) {
 	if err != nil && !l.failing {
 		l.log.Warn("the step log cannot be written, so its lines are being dropped", "err", err)
 	}
@@ -161,7 +170,7 @@ func (l *Log) fill(lines [][]byte) (left [][]byte, err error) {
 
 func (l *Log) open() (f *os.File, size int64, err error) {
 	if info, err := os.Lstat(l.path); err == nil && !info.Mode().IsRegular() { // it would be renamed, and a pipe would never open
-		return nil, 0, fmt.Errorf("%s is not a plain file", l.path)
+		return nil, 0, fmt.Errorf("%s is %w", l.path, errNotPlain)
 	} else if err == nil {
 		size = info.Size()
 	}

@@ -112,9 +112,26 @@ func TestLinesThatTheDiskRefusesAreCountedAndTheLogGoesOn(t *testing.T) {
 	})
 }
 
+func TestALogWhoseDiskIsAwayStartsAndCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "disk", "steps.jsonl")
+		l := mustOpen(t, path, 1<<30)
+		add(l, 0, 2)
+		time.Sleep(time.Second)
+		if err := os.Mkdir(filepath.Dir(path), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		add(l, 2, 5)
+		l.Close()
+		if numbers, dropped, _ := read(t, path); len(numbers) != 3 || dropped != 2 {
+			t.Errorf("the file has %v, and says that %d are missing", numbers, dropped)
+		}
+	})
+}
+
 func TestALogThatCouldNotWorkIsRefusedAtOnce(t *testing.T) {
 	dir := t.TempDir()
-	for path, most := range map[string]int64{dir: 1 << 20, filepath.Join(dir, "no", "folder"): 1 << 20, filepath.Join(dir, "small"): 100} {
+	for path, most := range map[string]int64{dir: 1 << 20, filepath.Join(dir, "small"): 100} {
 		if _, err := Open(path, most, slog.Default()); err == nil {
 			t.Errorf("%s of %d bytes was opened", path, most)
 		}

@@ -126,7 +126,7 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 		}
 	}
 	// One lost folder must not leave all the later nodes to expire.
-	failures := []error{store.Publish()}
+	var failures []error
 	for _, id := range nodes {
 		if err := store.Renew(id, c.lifetime()); err != nil {
 			failures = append(failures, err)
@@ -139,7 +139,7 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 			fmt.Fprintf(out, "Passed over %s, which is revoked. If it has a newer key than this directory knows of, copy its folder here and renew it.\n", id)
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, store.Publish())...)
 }
 
 // checkAllOnRecord names the cluster's nodes whose certificates would lapse unseen, as after a restore.

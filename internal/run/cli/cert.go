@@ -156,7 +156,7 @@ func (c *certCommand) revoke(out io.Writer, store *config.Store, nodes []pki.Ide
 	if err := store.Revoke(nodes...); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine. Running nodes also pass it to each other, but keep only their own on disk.\n", nodes)
+	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine. Running nodes also pass it to each other, but only relays save what they are passed.\n", nodes)
 	return nil
 }
 

@@ -97,6 +97,7 @@ func (r *Relay) Run(stop context.Context) {
 		r.driver.Do(r.diagnoseDiskLocked)
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
 	})()
+	defer r.rememberRevocations(ctx)()
 	r.informed = make(chan struct{})
 	r.node.Asking.Store(true)
 	r.wg.Go(func() { r.catchUp(ctx) })

@@ -2,6 +2,8 @@ package config
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +17,27 @@ const (
 )
 
 // RunsFile returns where a relay keeps the runs of jobs. It is named after the relay, so relays may share a directory.
-func (n *Node) RunsFile() string {
+func (n *Node) RunsFile() string { return n.stateFile(".db") }
+
+// SyncRevocations takes in the lists in a relay's state directory, and leaves there all that it then knows to be revoked.
+func (n *Node) SyncRevocations() error {
+	path := n.stateFile("-" + revocationsName)
+	kept, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = n.Credentials.LearnRevocations(kept) // an earlier authority's lists are of no use
+	all := n.Credentials.AllRevocations()
+	if len(all) == 0 {
+		return nil
+	}
+	if err := MakeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return replaceFile(path, all)
+}
+
+func (n *Node) stateFile(suffix string) string {
 	given, _, _ := strings.Cut(os.Getenv(StateVariable), ":") // systemd may list several
-	return filepath.Join(cmp.Or(n.State, given, filepath.Join(filepath.Dir(n.File), StateFolder)), folderName(n.Identity)+".db")
+	return filepath.Join(cmp.Or(n.State, given, filepath.Join(filepath.Dir(n.File), StateFolder)), folderName(n.Identity)+suffix)
 }

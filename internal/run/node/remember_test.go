@@ -1,0 +1,40 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+func TestARelayThatIsSentAnOlderListStillRefusesTheKeyAfterARestart(t *testing.T) {
+	e := newEstate(t)
+	thief, list := e.load("host-a-0"), filepath.Join(e.machines, "relay-a-0", "revoked.pem")
+	older, err := os.ReadFile(list)
+	e.must(err)
+	e.revoke(thief.Identity, "relay-a-0")
+	for range 2 {
+		node := e.load("relay-a-0")
+		node.Listen = "127.0.0.1:0"
+		var r *Relay
+		e.until("it has a port", func() bool {
+			r, err = NewRelay(node, slog.New(slog.DiscardHandler))
+			return err == nil
+		})
+		node.Listen = r.listener.Addr().String()
+		stop := drive.Go(t.Context(), r.Run)
+		e.connect(e.load("host-a-1"), node, secure.Attach)
+		if _, err := e.dial(thief, node, secure.Attach); err == nil {
+			t.Error("the revoked key was let in")
+		}
+		e.until("the list is saved", func() bool {
+			saved, _ := filepath.Glob(filepath.Join(filepath.Dir(node.RunsFile()), "*.pem"))
+			return len(saved) > 0
+		})
+		stop()
+		e.must(os.WriteFile(list, older, 0o600))
+	}
+}

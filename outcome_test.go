@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -482,4 +483,63 @@ func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
 			s.Errorf("the step has ended among %v: %v", first.Members(), err)
 		}
 	})
+}
+
+func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		perform(t, 3, 1, func(s *stage) {
+			jobs, groups := s.joinAll(elasticAt("abc", minSites), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+			steps := s.beginAll(jobs, groups)
+			steps[2].Seal()
+			time.Sleep(time.Second)
+			doubter := s.actors[2]
+			wake := doubter.unplug()
+			together(2, func(i int) { _ = steps[i].Commit(s.Context()) })
+			together(2, func(i int) { jobs[i].Close() })
+			var wills []mesh.Will
+			s.actors[0].driver.Do(func(now time.Time) { wills = s.actors[0].core.Collectives.Wills(now) })
+			for _, a := range s.actors[:2] {
+				a.kill()
+				s.endLifeline(a)
+			}
+			s.endLifeline(doubter) // or an elastic job's founders would wait for it
+			s.trainAll(elasticAt("ab", minSites))
+			wake()
+			time.Sleep(3 * time.Second)
+			doubter.driver.Do(func(time.Time) { doubter.core.Access.Table[0].Wills = wills })
+			if err := steps[2].Resolve(s.within(time.Minute)); err != nil {
+				s.Errorf("with MinSites %d it is told %v", minSites, err)
+			}
+			s.until("it stops", func() bool { return jobs[2].Err() != nil })
+		})
+	}
+}
+
+func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
+	known.Issue(t, "most-first-hosts-restart", "job is lost")
+	perform(t, 3, 1, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+		steps := s.beginAll(jobs, groups)
+		steps[2].Seal()
+		time.Sleep(time.Second)
+		s.split(2)
+		for site := range mesh.Site(2) {
+			s.actors[site].kill()
+			s.train(site, 0, JobConfig{})
+		}
+		s.split()
+		if _, aborted := errors.AsType[*AbortedError](steps[2].Resolve(s.within(time.Minute))); !aborted {
+			s.Error(jobs[2].Err())
+		}
+	})
+}
+
+// beginAll has each host begin a step, with a barrier.
+func (s *stage) beginAll(jobs []*Job, groups []*Group) (steps []*Step) {
+	for i, job := range jobs {
+		step, _ := job.Begin(s.Context())
+		step.Barrier(s.Context(), groups[i])
+		steps = append(steps, step)
+	}
+	return steps
 }

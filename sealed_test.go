@@ -149,3 +149,13 @@ func TestOneSurvivorOfFourGoesOnWithTwoThatHaveRestarted(t *testing.T) {
 		s.goOn(old[2], a, b)
 	})
 }
+
+func TestOneOfTwoGoesOnOnceTheOtherHasLeftTheClusterFile(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		pupils := s.trainAll(elasticAt("ab", 1))
+		pupils[1].kill()
+		time.Sleep(5 * time.Second)
+		pupils[0].driver.Do(func(time.Time) { pupils[0].core.SetHosts([]int{1, 0}) })
+		s.goOn(pupils[0])
+	})
+}

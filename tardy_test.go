@@ -253,3 +253,32 @@ func TestLatenessNeverLeavesOneSiteWithTheOnlyState(t *testing.T) {
 		})
 	})
 }
+
+func TestALateSiteIsToldWhyEachStepThatItMissedAborted(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		perform(t, 3, 1, func(s *stage) {
+			_, jobs, groups := s.gracedFirsts()
+			ctx, reasons := s.within(time.Minute), []string{"a bad batch", "another"}
+			if cutOff {
+				s.split(2)
+			}
+			together(2, func(i int) {
+				for _, reason := range reasons {
+					step, _ := jobs[i].Begin(ctx)
+					_ = step.Barrier(ctx, groups[i]).Wait(ctx)
+					step.Abort(reason)
+					_ = step.Commit(ctx)
+				}
+				s.takeSteps(ctx, groups[i], 1)
+			})
+			s.split()
+			time.Sleep(5 * time.Second)
+			for _, reason := range reasons {
+				if abort, ok := errors.AsType[*AbortedError](groups[2].AllReduce(ctx, nil, nil, I64, Sum)); !ok || !strings.HasSuffix(abort.Reason, reason) {
+					s.Errorf("cut off: %v; it is told %v in place of %q", cutOff, abort, reason)
+				}
+			}
+			s.takeSteps(ctx, groups[2], 1)
+		})
+	}
+}

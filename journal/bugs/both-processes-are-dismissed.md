@@ -12,4 +12,4 @@
 **Left.** Over a round trip that is longer than the gap between their ages, and with a gap of over half a second, the believed process still wins.
 And both can still be told to stop. In seed 5050284 on 46280149 they started 264 ms apart, and their only peer was itself two processes in turn. We infer that each of those chose differently. No step was wrong.
 
-**Test.** `TestARivalIsNotDismissedByItsAnswerToAnOldChallenge` in `internal/host/transport`.
+**Test.** `TestARivalIsNotDismissedByItsAnswerToAnOldChallenge` in `internal/host/transport`. `TestPeersDismissTheSameOfTwoProcessesWhateverTheirDelays` shows what is left, and is expected to fail. A tie that is broken by incarnation would only move the age at which peers differ.

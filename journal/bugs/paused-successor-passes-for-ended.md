@@ -10,6 +10,8 @@
 **What follows,** by reading. A forwarder that is stopping gives up, with an error, on a connection that is still dialling that host. A `Join` that has timed out gives up without waiting to hear whether it was counted.
 A closing host may leave no will for that one, which stays in doubt if nobody else can tell it. Open streams, steps and debts go by `Transport.Ended`, which names the process, and are not touched.
 
-**Open.** No fix has been tried. A row would have to say which process of a host came last, since the old end must still be told to those who knew that process.
+**Fix.** A relay at which the host attaches after the end says so in the row (`Restarted`), until any relay reports a later end. The old end is still told, for those who knew that process.
 
-**Test.** `TestAHostThatIsPausedSoonAfterItsRestartHasNotEnded` in `internal/lab/sim`, which is expected to fail.
+**Cost.** A new field in the row, which the last release ignores. A successor that attaches to no relay that saw the end is taken for running only after 10 s, as before.
+
+**Test.** `TestAHostThatIsPausedSoonAfterItsRestartHasNotEnded` in `internal/lab/sim`.

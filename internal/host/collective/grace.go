@@ -14,9 +14,8 @@ import (
 
 // lateness is how far the caller of such a site has come.
 type lateness struct {
-	behind  bool         // it has yet to get past that step
-	aborted uint64       // every step before this that it has not been told of has aborted
-	reason  commit.Fault // why that step has, if it has heard
+	behind  bool   // it has yet to get past that step
+	aborted uint64 // every step before this that it has not been told of has aborted
 }
 
 // lapse begins to catch up from the caller's own state.
@@ -58,9 +57,6 @@ func (e *Elastic) beginLate(now time.Time) *Step {
 // serveLate decides what becomes of such a step, once that can be known.
 func (e *Elastic) serveLate(now time.Time) {
 	s, c := e.job.step, e.catchUp
-	if f, ok := e.ledger.Reason(e.seen.lapse.Step); ok && e.late.behind {
-		e.late.reason = f
-	}
 	if c != nil && c.own && e.applied > c.commits { // its caller may compute for long before it begins the next
 		e.ledger.Ready(now)
 	}
@@ -75,8 +71,11 @@ func (e *Elastic) serveLate(now time.Time) {
 	case s.decided:
 	case s.number < e.late.aborted:
 		outcome, known := e.ledger.Outcome(s.number)
-		if !known && s.number == e.seen.lapse.Step {
-			outcome.Fault = e.late.reason
+		if !known {
+			outcome.Fault, known = e.ledger.Reason(now, s.number, e.late.aborted)
+		}
+		if !known {
+			return
 		}
 		if outcome.Fault.Cause == 0 {
 			self := e.job.engine.transport.Self().Site

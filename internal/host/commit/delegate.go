@@ -37,7 +37,8 @@ type delegate struct {
 	founding                  *naming.Founding
 	awaited                   Fault // why a founder waits, if it does
 
-	wounds wounds // what it tells its hosts
+	wounds   wounds                  // what it tells its hosts
+	reserves map[mesh.Host]time.Time // see noteReserve
 
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat

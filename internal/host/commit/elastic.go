@@ -63,7 +63,8 @@ type Elastic struct {
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
-	fencedAt, reachedAt time.Time // since when it has known of a fence, and has had a path to every member since
+	missed    chronicle // the steps that were decided while it was late
+	reachedAt time.Time // since when it has known of a fence, and had a path to every member
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -124,7 +125,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e}
+		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}}
 		e.delegate.founding = naming.NewFounding(cfg.naming(asFounder), cfg.Firsts, e.delegate.vacant)
 	}
 	return e
@@ -141,6 +142,7 @@ func (e *Elastic) Tick(now time.Time) {
 	e.heedFence()
 	e.callRivals()
 	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
+	e.missed.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -446,6 +448,9 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.meetContender(from, n)
 	}
 	p.noteEnded(from, n)
+	if e.delegate != nil {
+		e.delegate.noteReserve(from, n)
+	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
 		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.news())
@@ -562,6 +567,9 @@ func (e *Elastic) adopt(next record) {
 		e.history.extend(was.next, next.steps)
 		e.decided = next.steps.next
 	}
+	if e.standing.late {
+		e.missed.extend(was.next, next.steps)
+	}
 	if e.delegate != nil {
 		e.delegate.beginRound()
 		if seat.delegate == e.post.incarnation {
@@ -606,14 +614,13 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
-	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present}
+	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve()}
 }
 
 // tellDelegate sends a plain host's state to its delegate.
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
 	n.standing, n.stepState, n.wounds.outlived, n.spare, n.roots = e.standing, e.own, e.outlived, e.trial.spare, e.roots
-	n.inReserve = e.ownReserve()
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {

@@ -140,7 +140,7 @@ func (e *Elastic) lapse(was standing) bool {
 	}
 	x := e.record.exits[i]
 	e.standing, e.held = standing{late: true, progress: progress{holds: x.commits + 1}}, 0
-	e.lapsed = Lapse{e.lapsed.Count + 1, x.step, x.commits}
+	e.lapsed, e.missed.givenUp = Lapse{e.lapsed.Count + 1, x.step, x.commits}, nil
 	return true
 }
 
@@ -153,16 +153,15 @@ type Lapse struct {
 // Lapse returns the zero value if it never has.
 func (e *Elastic) Lapse() Lapse { return e.lapsed }
 
-// Reason returns why a step has aborted, even without this site, if none has committed since.
-func (e *Elastic) Reason(step uint64) (f Fault, ok bool) {
-	l := e.record.steps
-	if step < l.since || step >= l.next {
-		return Fault{}, false
+// Reason returns why a step has aborted without this site, as have all from there up to another; or none, if nobody can say.
+// It reports false while it is asking the members.
+func (e *Elastic) Reason(now time.Time, step, upTo uint64) (f Fault, known bool) {
+	c := &e.missed
+	o, covered := c.outcome(step, e.Next(), e.cfg.Self.Site)
+	if covered && !o.Fault.exists() && len(c.wanted)+len(c.givenUp) == 0 { // it was not listening, and a commit has wiped the reasons out
+		c.wanted, e.deadline = []stretch{{step, upTo}}, now
 	}
-	var h history
-	h.extend(step, l)
-	o, ok := h.outcome(step, l.next, e.cfg.Self.Site)
-	return o.Fault, ok && !o.Committed
+	return o.Fault, e.Err() != nil || !c.awaits(step)
 }
 
 // Owed returns the fewest commits in the state of any other site that the members owe their results, if there is one.

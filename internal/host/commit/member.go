@@ -304,7 +304,10 @@ func (m *Member) lead() bool {
 		m.gathering.judgeOffers()
 		m.borrow()
 	}
-	if m.consultRelays() || (m.inView() && m.decide()) {
+	if changed := m.consultRelays(); changed || (m.hasJoined && m.views.fenced) {
+		return changed
+	}
+	if m.inView() && m.decide() {
 		return true
 	}
 	past := m.pooled(m.neighbours)
@@ -373,7 +376,9 @@ func (m *Member) consultRelays() bool {
 		return m.learn(v.run, later)
 	case !m.hasJoined:
 	case v.fenced:
-		m.Dismiss()
+		if !m.round.own.voted || v.heardOut(m.now, m.cfg.Reading) {
+			m.Dismiss()
+		}
 	case v.keeper.Closed() && !m.leaving && m.cfg.Reading.finish(m.now):
 		m.failure = lost
 	}

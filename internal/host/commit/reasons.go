@@ -157,5 +157,6 @@ func (m *Member) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
 }
 
 func (e *Elastic) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
+	e.missed.take(now, &e.cfg.Config, e.record.job, 0, from, b) // it takes answers, and gives none
 	return e.history.take(now, &e.cfg.Config, e.record.job, e.decided, from, b)
 }

@@ -186,7 +186,7 @@ func (r *reformer) spentAt() uint64 {
 	m := r.host
 	k := m.pooled(m.neighbours)
 	if !k.inView() || !m.quorumLost(m.gone(k.view)) || (m.hasJoined && !m.round.parts[m.site].voted) {
-		if m.inView() && !m.views.keeper.Closed() {
+		if m.inView() && !m.views.keeper.Closed() && !m.views.fenced {
 			m.cfg.Reading.seen = nil
 		}
 		return 0

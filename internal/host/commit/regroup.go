@@ -154,12 +154,13 @@ func (e *Elastic) follow(n *notice) {
 func (e *Elastic) heedFence() {
 	switch {
 	case !e.views.fenced || e.failure != healthy:
+	case e.own.voted && e.decided == e.Next() && !e.views.heardOut(e.post.now, e.cfg.Reading):
 	case e.standing.seat == 0 || e.site.team != e.standing.seat:
 		now := e.post.now
 		if slices.ContainsFunc(e.record.seats, func(s Seat) bool { return !e.cfg.Cluster.Reaches(s.Site()) }) {
 			e.reachedAt = now
 		}
-		if now.Sub(firstTime(&e.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.reachedAt, now)) >= askTime {
+		if now.Sub(firstTime(&e.views.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.reachedAt, now)) >= askTime {
 			e.failure = second
 		}
 	default:

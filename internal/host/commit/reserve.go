@@ -61,15 +61,27 @@ func (e *Elastic) ownReserve() hostList {
 	return hostList{e.cfg.Self}
 }
 
+// noteReserve takes in a host's own word, which it gives to the members while its first host is away.
+func (d *delegate) noteReserve(from mesh.Host, n *notice) {
+	if n.record.job == d.host.record.job && n.place != 0 && len(n.inReserve) > 0 {
+		d.reserves[from] = d.host.post.now
+	} else {
+		delete(d.reserves, from)
+	}
+}
+
 // mayKeep reports whether a site that has been left out may have a group's state in reserve.
 func (d *delegate) mayKeep(x exit, group int) bool {
 	p, holder := d.host.post, x.hosts[group%len(x.hosts)]
+	if p.now.Sub(d.reserves[holder]) < keepTime {
+		return true
+	}
 	c := cmp.Or(p.speaker(x.site()), p.remote(x.hosts[0]))
 	if c == nil || p.now.Sub(c.heard) >= keepTime {
 		return false
 	}
 	switch n := c.last; {
-	case n != nil && (n.leaving || n.failure != healthy):
+	case n != nil && n.failure != healthy:
 		return false
 	case n == nil || !n.record.exists(): // its first host has restarted, and has yet to speak for the rest
 		return holder != x.hosts[0]

@@ -73,6 +73,7 @@ type views struct {
 	keeper   *naming.Keeper
 	proposer *succession.Proposer
 	mover    *succession.Mover
+	fencedAt time.Time
 }
 
 func (c *Config) naming(role uint64) naming.Config {

@@ -70,6 +70,12 @@ func (r *Reading) finish(now time.Time) bool {
 	return now.Sub(r.news) >= readingPause
 }
 
+// heardOut reports whether a host in doubt, whose run has been fenced, has had the time to learn its step's outcome.
+// The fence may reach it before the wills do, or the word of a host that has closed the job. Meanwhile it decides nothing.
+func (v *views) heardOut(now time.Time, r *Reading) bool {
+	return now.Sub(firstTime(&v.fencedAt, now)) >= readingPause && r.finish(now)
+}
+
 // Inherit takes in a will of this member's view as it would its author's ledger: whatever was once true of a view stays true.
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {

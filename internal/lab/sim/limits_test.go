@@ -24,11 +24,22 @@ func TestARingOfOneWayLinksIsAPath(t *testing.T) {
 func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) {
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
-	s.kill(s.hostAt[1][0])
-	s.start(s.hostAt[1][0])
+	s.loseInTurn(j, s.hostAt[1][0], s.hostAt[0][1])
+}
+
+func TestAnElasticJobOutlivesItsLastMembersFirstHost(t *testing.T) {
+	known.Issue(t, "left-out-site-gives-up-its-state", "the job was lost")
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	s.loseInTurn(j, s.hostAt[1][1], s.hostAt[0][0])
+}
+
+func (s *script) loseInTurn(j *elasticJob, first, second *machine) {
+	s.kill(first)
+	s.start(first)
 	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(1) })
-	s.kill(s.hostAt[0][1])
-	s.start(s.hostAt[0][1])
+	s.kill(second)
+	s.start(second)
 	s.wait(10 * time.Second)
 	s.expect(j.tally.Lost == 0, "the job was lost, though every part had a host that lived")
 	s.outlives(j)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 func TestAWillOutlastsARollingRestartOfItsRelays(t *testing.T) {
@@ -45,4 +48,22 @@ func TestManyWillsOutlastTheRestartOfEachSitesOnlyRelay(t *testing.T) {
 		}
 	}
 	s.expect(len(seen) == many, "the far site's host has read %d of %d wills", len(seen), many)
+}
+
+func TestAWillOutlastsAnyNumberOfLaterOnes(t *testing.T) {
+	known.Issue(t, "old-wills-are-dropped", "the first will is never shown")
+	s := begin(t, cluster(2, 1, 1))
+	taker := s.relayAt[0][0].process
+	taker.relay.core.KeepWill(taker.now(), mesh.Will{Next: 1})
+	s.wait(time.Minute)
+	for seal := range uint64(panel.MostWills) {
+		taker.relay.core.KeepWill(taker.now(), mesh.Will{Seal: 1 + seal})
+	}
+	s.wait(5 * time.Second)
+	shown := false
+	for range 90 {
+		s.wait(time.Second)
+		shown = shown || slices.ContainsFunc(s.hostAt[1][0].process.host.core.Access.Table[0].Wills, func(w mesh.Will) bool { return w.Next == 1 })
+	}
+	s.expect(shown, "the first will is never shown")
 }

@@ -23,7 +23,8 @@ export PET_MASTER_ADDR PET_MASTER_PORT=$((20000 + SLURM_JOB_ID % 10000)) PET_NNO
 
 # Each agent ends after its torchrun, once the other sites have what it owes them, and the first to fail ends
 # the others. In an outage that can take up to the process group's timeout, so no task is given a limit (--wait).
+# Without --export, srun would take a list that sbatch was given, and drop the variables above.
 # shellcheck disable=SC2016 # each node expands these for itself
-exec srun --kill-on-bad-exit --wait=0 --whole bash -c '
+exec srun --export=ALL --kill-on-bad-exit --wait=0 --whole bash -c '
   host=host-$BRAID_SITE-$((10#$BRAID_FIRST_HOST + SLURM_NODEID)) # 010 is ten
   exec braid agent --config "$BRAID_KEYS/$host/node.yaml" -- torchrun --node-rank "$SLURM_NODEID" "$@"' node "$@"

@@ -84,9 +84,9 @@ class Slurm:
         assert program.returncode == 0, command
         return output.strip()
 
-    def submit(self, nodes, *arguments, **env):
+    def submit(self, nodes, *arguments, export="ALL", **env):
         """Submit the script that users are given, and return the job's number."""
-        options = ["--parsable", f"--nodes={nodes}", f"--export=ALL,TMPDIR={self.folder}/tmp"]
+        options = ["--parsable", f"--nodes={nodes}", f"--export={export},TMPDIR={self.folder}/tmp"]
         return self.run("sbatch", *options, SCRIPT, *arguments, **env)
 
     def output(self, job):

@@ -35,8 +35,10 @@ def weights_in(output):
     return re.findall(r"ends with weights (\w{16})", output)
 
 
-def test_two_clusters_train_one_model(sites):
-    jobs = {site: site.submit(2, "-m", "braid.example", "--steps", 10, BRAID_SITES="east,west") for site in sites}
+@pytest.mark.parametrize("listed", [False, True], ids=["all variables", "listed variables"])
+def test_two_clusters_train_one_model(sites, listed):
+    export = ",".join([*sites[0].env, "PYTHONPATH", "BRAID_SITES", "BRAID_FIRST_HOST=0"]) if listed else "ALL"
+    jobs = {site: site.submit(2, "-m", "braid.example", "--steps", 10, export=export, BRAID_SITES="east,west") for site in sites}
     weights = []
     for site, job in jobs.items():
         assert site.finish(job) == "COMPLETED", site.output(job)

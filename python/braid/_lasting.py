@@ -28,6 +28,7 @@ class LastingConnection(Connection):
         self._moving = False
         self._segments: list[int] = []  # their files
         self._joined = b"{}"  # the request
+        self._order: list[str] = []  # the job's sites, as it was first told them
         self._why = ""  # it could not move
         self._end: dict[str, Any] | None = None  # the error with which an elastic job has ended meanwhile
         self._pauses = False  # its job does, for any host's restart
@@ -74,7 +75,7 @@ class LastingConnection(Connection):
         request = self._unanswered[reply["id"]]
         if "error" not in reply and request.kind == "join":
             self._joined, join = request.packet, json.loads(request.packet)
-            self._pauses = join["job"]["outlasts_agent"]
+            self._pauses, self._order = join["job"]["outlasts_agent"], reply["sites"]
             self.sign_for(join["job"]["name"], join["local_rank"])
         if "error" not in reply and request.fd is not None:
             self._segments.append(os.dup(request.fd))
@@ -120,6 +121,9 @@ class LastingConnection(Connection):
                     return False
                 if request is hello and (reply["site"], reply["host"]) != (self.site, self.host):
                     self._why = f"it is now that of {reply['site']}/{reply['host']}"
+                    return False
+                if request["type"] == "join" and reply["sites"] != self._order:
+                    self._why = f"its sites are now in the order {reply['sites']}, and were in {self._order}; keep each site's id in the cluster file"
                     return False
             return True
         return False

@@ -31,6 +31,9 @@ func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 	if err := c.numberSites(&given); err != nil {
 		return given, err
 	}
+	if conflict := new(last.Numbering()).Conflict(new(c.Numbering())); conflict != "" {
+		return given, fmt.Errorf("sites: %s as before, so running nodes would refuse this file; give the new site another id, or first publish a file without the old one", conflict)
+	}
 	c.Revision = last.Revision
 	if !reflect.DeepEqual(c, last) {
 		c.Revision++

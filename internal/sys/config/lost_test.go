@@ -128,3 +128,9 @@ func TestAListThatWasCopiedInCutShortIsNotPassedOver(t *testing.T) {
 	_, err := OpenStore(s.dir)
 	wantError(t, err, s.nodePath(eastHost, revocationsName))
 }
+
+func TestASiteDoesNotTakeTheIDOfOneThatRunningNodesKnow(t *testing.T) {
+	s, changed := testStore(t), testCluster()
+	changed.Sites[1].Name, changed.Sites[1].ID, changed.Caps = "south", new(1), nil
+	wantError(t, Init(changed, s.dir), "south", "west")
+}

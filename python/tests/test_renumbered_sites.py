@@ -14,7 +14,8 @@ def test_a_job_does_not_go_on_with_its_sites_in_another_order(lab, monkeypatch):
     name, read = uuid.uuid4().hex, _lasting.read
 
     def join(site):
-        return braid.join(name, agent=lab.env(site)["BRAID_AGENT"], hosts={site: [0] for site in SITES}, rejoin=False, timeout=PATIENT)
+        agent = lab.env(site)["BRAID_AGENT"]
+        return braid.join(name, agent=agent, hosts={site: [0] for site in SITES}, rejoin=False, timeout=PATIENT)
 
     def renumbered(socket):
         reply = read(socket)

@@ -30,7 +30,7 @@ func (t Target) String() string { return fmt.Sprintf("%s/%d:%s", t.Host.Site, t.
 
 // CopyOptions change what [Endpoint.Copy] does.
 type CopyOptions struct {
-	// Patience is how long a target may be silent or not running before it is given up. The default is a minute.
+	// Patience is how long a target may be silent or not running, or its disk may hang, before it is given up. The default is a minute.
 	Patience time.Duration
 	// Progress, if set, is told a few times a second how many bytes a target holds. Calls for different targets may overlap.
 	Progress func(target int, held, size int64)
@@ -39,10 +39,10 @@ type CopyOptions struct {
 // Copy sends a file or a folder of fsys to hosts that [Endpoint.Offer] a folder, as background traffic. It returns nil once every target has an exact copy,
 // synced to its disk. Otherwise its error names each target that may have none, and why; the others have theirs.
 //
-// A file appears whole or not at all, and replaces one of its name. So does a new folder. A folder that exists keeps its other files.
+// A file appears whole or not at all, and replaces one of its name. So does a new folder. A folder that exists gets all the files or none, and keeps its others.
 // A copy that is cut short resumes from what its targets hold, in this call or a later one.
 func (e *Endpoint) Copy(ctx context.Context, fsys fs.FS, name string, targets []Target, options CopyOptions) error {
-	source, err := parcel.List(fsys, name)
+	source, err := parcel.List(ctx, fsys, name)
 	if err != nil {
 		return fmt.Errorf("copy: %w", err)
 	}
@@ -57,10 +57,10 @@ func (e *Endpoint) Copy(ctx context.Context, fsys fs.FS, name string, targets []
 		return fmt.Errorf("copy %s: %w", name, err)
 	}
 	defer e.closeObject(c.object)
-	c.Files, c.object.ReadTwice = source.Manifest, source.Unsettled
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c.over = ctx
+	c.Files, c.Confirms, c.over = source.Manifest, true, ctx
+	c.object.Verify = func(read transfer.Digest) error { return source.Verify(ctx, read) }
 	go e.await(ctx, &e.objects.changed, func(time.Time) bool {
 		if err := c.object.Err(); err != nil {
 			cancel(err)
@@ -120,28 +120,32 @@ type copying struct {
 	patience time.Duration
 }
 
+var errSilent = errors.New("the target is silent")
+
 // deliver sees one target through, and invites it again if it restarts.
 func (c *copying) deliver(ctx context.Context, host Addr, to string, progress func(held int64)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(c.patience, func() {
-		cancel(fmt.Errorf("no answer for %v; check that its agent is running: %w", c.patience, os.ErrDeadlineExceeded))
-	})
+	silence := time.AfterFunc(c.patience, func() { cancel(errSilent) })
 	defer silence.Stop()
-	for heard := false; ; rest(ctx, redialEvery) {
+	for refused := false; ; rest(ctx, redialEvery) {
 		err := c.try(ctx, host, to, func(held int64) {
-			heard = true
+			refused = false
 			silence.Reset(c.patience)
 			progress(held)
 		})
-		switch {
+		switch cause := context.Cause(ctx); {
 		case err == nil:
 			return nil
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case errors.Is(err, ErrRefused) && !heard:
-			return errors.New("it offers no folder; its operator can add one under offer in its node file")
-		case !errors.Is(err, ErrRefused) && !errors.Is(err, ErrReset):
+		case cause == errSilent && refused:
+			return errors.New("it offers no folder, or it has stopped")
+		case cause == errSilent:
+			return fmt.Errorf("no answer for %v; check that its agent is running: %w", c.patience, os.ErrDeadlineExceeded)
+		case cause != nil:
+			return cause
+		case errors.Is(err, ErrRefused): // as it also is by a host that is starting or stopping
+			refused = true
+		case !errors.Is(err, ErrReset):
 			return err
 		}
 	}
@@ -156,7 +160,11 @@ func (c *copying) try(ctx context.Context, host Addr, to string, progress func(h
 	stop := context.AfterFunc(ctx, conn.Abort)
 	t, i := newTalk(conn, 0), c.invitation
 	i.To = to
-	t.invite(c.object, i, c.hosts)
+	inviting, invited := context.WithCancel(ctx)
+	go func() { // reports come while a long list crosses
+		defer invited()
+		t.invite(c.object, i, c.hosts)
+	}()
 	for {
 		var r report
 		switch err := t.hear(&r, maxReport); {
@@ -169,11 +177,17 @@ func (c *copying) try(ctx context.Context, host Addr, to string, progress func(h
 			progress(int64(c.Size))
 			go c.linger(t)
 			return nil
+		case r.StalledMS > c.patience.Milliseconds():
+			return fmt.Errorf("its disk has not answered for %v, or it can open no more files: %w", c.patience, os.ErrDeadlineExceeded)
 		case r.Resumed:
 			c.endpoint.driver.Do(func(time.Time) { c.object.Skim() })
 		}
 		progress(r.Held)
-		t.say(nil) // a sign of life
+		if r.Ready && ctx.Err() == nil {
+			t.say(true)
+		} else if inviting.Err() != nil {
+			t.say(nil) // a sign of life
+		}
 	}
 }
 

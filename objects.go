@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ type objects struct {
 	changed   broadcast
 	published map[string]*publication
 	waiting   map[*talk]string // subscribers, and for which name
+	landing   map[*talk]string // copies that are coming, and to which path
 }
 
 type invitation struct {
@@ -47,15 +49,18 @@ type invitation struct {
 	Version uint64 `json:"version,omitempty"`
 	Error   string `json:"error,omitempty"` // why that version cannot be had
 
-	To    string          `json:"to,omitempty"`
-	Files parcel.Manifest `json:"files,omitzero"`
+	To       string          `json:"to,omitempty"`
+	Files    parcel.Manifest `json:"files,omitzero"`
+	Confirms bool            `json:"confirms,omitempty"` // the origin answers a report that is Ready with true
 }
 
 type report struct {
-	Held    int64  `json:"held"`
-	Resumed bool   `json:"resumed,omitempty"`
-	Done    bool   `json:"done,omitempty"`
-	Error   string `json:"error,omitempty"`
+	Held      int64  `json:"held"`
+	Resumed   bool   `json:"resumed,omitempty"`
+	StalledMS int64  `json:"stalled_ms,omitempty"` // how long its disk has hung
+	Ready     bool   `json:"ready,omitempty"`      // to give the copy its name
+	Done      bool   `json:"done,omitempty"`
+	Error     string `json:"error,omitempty"`
 }
 
 // talk is one end of such a stream.
@@ -69,10 +74,15 @@ type talk struct {
 	// For a receiver's next report.
 	object  atomic.Pointer[transfer.Object]
 	resumed atomic.Bool
+	disk    parcel.Watch
+
+	// What a receiver has heard since the invitation.
+	unanswered atomic.Int64  // reports since the origin last spoke
+	confirmed  chan struct{} // closed once the origin has answered Ready
 }
 
 func newTalk(c *Conn, patience time.Duration) *talk {
-	t := &talk{Conn: c, peer: c.stream.Peer(), patience: patience}
+	t := &talk{Conn: c, peer: c.stream.Peer(), patience: patience, confirmed: make(chan struct{})}
 	t.limit.R, t.decoder = t, json.NewDecoder(&t.limit)
 	return t
 }
@@ -111,7 +121,7 @@ func serveTalks(l *Listener, serve func(*talk)) {
 func (e *Endpoint) serveObjects() {
 	l := &Listener{endpoint: e, addr: e.Addr()}
 	e.driver.Do(func(time.Time) {
-		e.objects = objects{published: map[string]*publication{}, waiting: map[*talk]string{}}
+		e.objects = objects{published: map[string]*publication{}, waiting: map[*talk]string{}, landing: map[*talk]string{}}
 		e.core.Collectives.Transfers().Offload = e.offload
 		l.listener = e.core.Streams.ListenOwn()
 		l.listener.Notify = l.changed.send
@@ -133,10 +143,17 @@ func (e *Endpoint) offload(work func(), done func(time.Time)) {
 	}()
 }
 
+func checkObjectSize(size int64) error {
+	if size < 0 || size > transfer.MaxObject {
+		return fmt.Errorf("%d bytes is not between 0 and 16 TiB", size)
+	}
+	return nil
+}
+
 // originateLocked makes this host the origin of a new object.
 func (e *Endpoint) originateLocked(r io.ReaderAt, size int64) (*transfer.Object, invitation, error) {
-	if size < 0 || size > transfer.MaxObject {
-		return nil, invitation{}, fmt.Errorf("%d bytes is not between 0 and 16 TiB", size)
+	if err := checkObjectSize(size); err != nil {
+		return nil, invitation{}, err
 	}
 	i := invitation{ID: rand.Uint64() | 1, Size: int(size)}
 	o := e.core.Collectives.Transfers().Offer(i.ID, r, i.Size)
@@ -171,23 +188,32 @@ func peersOf(h mesh.Host, receivers []mesh.Host) (peers []mesh.Host) {
 	return peers
 }
 
-// keepInTouch has a receiver report until the context ends, which it does when the origin hangs up.
-func (t *talk) keepInTouch(ctx context.Context) context.Context {
+// heed has a receiver listen to all that follows the invitation. The result ends when the origin hangs up.
+func (t *talk) heed(ctx context.Context) context.Context {
 	ctx, cancel := context.WithCancelCause(ctx)
+	confirm := sync.OnceFunc(func() { close(t.confirmed) })
 	go func() {
-		io.Copy(io.Discard, t)
+		for yes := false; t.hear(&yes, maxReport) == nil; {
+			t.unanswered.Store(0)
+			if yes {
+				confirm()
+			}
+		}
 		cancel(transfer.ErrWithdrawn)
 	}()
-	go func() {
-		for rest(ctx, reportEvery) {
-			r := report{Resumed: t.resumed.Load()}
-			if o := t.object.Load(); o != nil {
-				t.endpoint.driver.Do(func(time.Time) { r.Held = int64(o.Held()) })
-			}
-			t.say(r)
-		}
-	}()
 	return ctx
+}
+
+// keepReporting has a receiver report until ctx ends.
+func (t *talk) keepReporting(ctx context.Context) {
+	for rest(ctx, reportEvery) {
+		r := report{Resumed: t.resumed.Load(), StalledMS: t.disk.Stalled().Milliseconds()}
+		if o := t.object.Load(); o != nil {
+			t.endpoint.driver.Do(func(time.Time) { r.Held = int64(o.Held()) })
+		}
+		t.unanswered.Add(1)
+		t.say(r)
+	}
 }
 
 // rest reports false if ctx ends first.

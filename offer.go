@@ -5,13 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/parcel"
 	"github.com/braid-net/braid/internal/host/transfer"
 )
+
+// yieldAfter is how long a copy's sender may be silent before another copy to that name takes its place.
+// It is less than the other waits for the lock.
+const yieldAfter = parcel.LockPatience * 3 / 5
 
 // Folder is one in which other hosts may create and replace files, with [Endpoint.Copy]. They cannot read it.
 type Folder struct {
@@ -21,6 +28,7 @@ type Folder struct {
 }
 
 // Offer receives copies into some folders, until the result is closed. Copies that have begun then go on. It takes stream port 3.
+// With no folders, it tells senders at once that there are none.
 func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 	for n, f := range folders {
 		if strings.Trim(f.Name, ".") == "" || strings.Contains(f.Name, "/") || slices.ContainsFunc(folders[:n], func(other Folder) bool { return other.Name == f.Name }) {
@@ -29,6 +37,9 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 		root, err := os.OpenRoot(f.Path)
 		if err != nil {
 			return nil, fmt.Errorf("offer %q: %w", f.Name, err)
+		}
+		if err := parcel.Recover(e.closed, root); err != nil {
+			e.log.Warn("a copy that was cut short could not be undone", "folder", f.Path, "error", err)
 		}
 		root.Close()
 	}
@@ -42,15 +53,22 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 }
 
 func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
+	reporting, stop := context.WithCancel(e.closed)
+	defer stop()
+	go t.keepReporting(reporting)
 	var i invitation
-	err := t.hear(&i, maxInvitation)
-	ctx := t.keepInTouch(e.closed)
-	if err == nil {
-		err = t.receiveCopy(ctx, i, folders)
+	if err := t.hear(&i, maxInvitation); err != nil {
+		if _, broken := errors.AsType[*net.OpError](err); !broken {
+			t.say(report{Error: "read the list of files: " + err.Error()})
+			io.Copy(io.Discard, t)
+		}
+		return
 	}
-	if err != nil && !interrupted(ctx, err) {
-		e.log.Warn("a copy failed", "from", t.remote, "to", i.To, "error", err)
+	t.unanswered.Store(0)
+	ctx := t.heed(e.closed)
+	if err := t.receiveCopy(ctx, i, folders); err != nil && !interrupted(ctx, err) {
 		t.say(report{Error: err.Error()})
+		e.log.Warn("a copy failed", "from", t.remote, "to", i.To, "error", err)
 		<-ctx.Done()
 	}
 }
@@ -62,6 +80,9 @@ func interrupted(ctx context.Context, err error) bool {
 
 // openOffered opens the folder of a name, if it is offered to a site.
 func openOffered(folders []Folder, name, site string) (*os.Root, error) {
+	if len(folders) == 0 {
+		return nil, errors.New("it offers no folder; its operator can add one under offer in its node file")
+	}
 	var others []string
 	for _, f := range folders {
 		switch {
@@ -77,22 +98,50 @@ func openOffered(folders []Folder, name, site string) (*os.Root, error) {
 
 func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) error {
 	name, within, _ := strings.Cut(i.To, "/")
-	root, err := openOffered(folders, name, t.remote.Site)
+	var root *os.Root
+	err := t.disk.Do(func() (err error) {
+		root, err = openOffered(folders, name, t.remote.Site)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	landing, err := parcel.Land(ctx, root, within, i.Files)
+	e, destination := t.endpoint, filepath.Join(root.Name(), within)
+	claiming, claimed := context.WithCancel(ctx)
+	go e.displaceSilent(claiming, destination, t)
+	landing, err := parcel.Land(ctx, root, within, i.Files, &t.disk)
+	claimed()
 	if err != nil {
 		return err
 	}
 	defer landing.Close()
+	e.driver.Do(func(time.Time) { e.objects.landing[t] = destination })
+	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
+	return t.fill(ctx, i, landing)
+}
+
+// displaceSilent hangs up on any other copy to a destination whose sender is silent, until ctx ends.
+func (e *Endpoint) displaceSilent(ctx context.Context, destination string, newcomer *talk) {
+	for rest(ctx, reportEvery) {
+		e.driver.Do(func(time.Time) {
+			for t, taken := range e.objects.landing {
+				if t != newcomer && taken == destination && time.Duration(t.unanswered.Load())*reportEvery >= yieldAfter {
+					go t.Abort()
+				}
+			}
+		})
+	}
+}
+
+// fill sees a landing through, and passes its pieces on until the origin hangs up.
+func (t *talk) fill(ctx context.Context, i invitation, landing *parcel.Landing) error {
 	i.Size = int(landing.Size())
 	release, err := t.fetch(ctx, i, landing, landing.TakeKept())
-	resumable := err != nil && interrupted(ctx, err)
 	if err == nil {
-		err = landing.Commit()
+		err = t.commit(ctx, i, landing)
 	}
+	resumable := err != nil && (interrupted(ctx, err) || parcel.IsShortage(err))
 	if err == nil {
 		t.say(report{Done: true})
 		t.endpoint.log.Info("received a copy", "from", t.remote, "to", i.To, "bytes", i.Size)
@@ -102,5 +151,25 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 	if err != nil && !resumable {
 		landing.Discard()
 	}
+	if errors.Is(err, transfer.ErrChanged) && t.resumed.Load() {
+		return transfer.ErrWithdrawn // what was kept was of another version, so the origin should begin again
+	}
 	return err
+}
+
+// commit replaces nothing unless the disk holds the copy, and the origin still wants it after the time that it took to see that.
+func (t *talk) commit(ctx context.Context, i invitation, landing *parcel.Landing) error {
+	var digest transfer.Digest
+	t.endpoint.driver.Do(func(time.Time) { digest = t.object.Load().Digest() })
+	if err := landing.Verify(ctx, digest); err != nil {
+		return err
+	}
+	if i.Confirms {
+		t.say(report{Held: int64(i.Size), Ready: true})
+		select {
+		case <-t.confirmed:
+		case <-ctx.Done():
+		}
+	}
+	return landing.Commit(ctx)
 }

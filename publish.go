@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/braid-net/braid/internal/host/parcel"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -68,6 +69,25 @@ func (s *snapshot) ReadAt(p []byte, offset int64) (int, error) {
 type unchanging struct {
 	*os.File
 	modified time.Time
+	digest   transfer.Digest // as it was published. A store to a mapping, for one, need not move its time
+}
+
+func newUnchanging(ctx context.Context, f *os.File, size int64) (unchanging, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return unchanging{}, err
+	}
+	u := unchanging{File: f, modified: info.ModTime()}
+	u.digest, err = parcel.DigestOf(ctx, u, size)
+	parcel.ForgetRemote(f)
+	return u, err
+}
+
+func (f unchanging) verify(read transfer.Digest) error {
+	if read != f.digest {
+		return transfer.ErrChanged
+	}
+	return nil
 }
 
 func (f unchanging) ReadAt(p []byte, offset int64) (int, error) {
@@ -79,18 +99,17 @@ func (f unchanging) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // PublishFrom is [Endpoint.Publish] for data that need not fit in memory, and is not copied, so it must not change. If it is an
-// [os.File] and does, subscribers get an error in place of that version.
+// [os.File] and does, subscribers get an error in place of that version: the call reads such a file once, to know it again.
 //
 // If the call succeeds and data is an [io.Closer], that is closed
 // when it is no longer needed: once another version or [Endpoint.Withdraw] has followed, and subscribers have finished with it.
 func (e *Endpoint) PublishFrom(name string, number uint64, data io.ReaderAt, size int64) error {
-	err := errors.Join(checkVersionName(name), e.ended())
+	err := errors.Join(checkVersionName(name), checkObjectSize(size), e.ended())
+	var verify func(transfer.Digest) error
 	if f, ok := data.(*os.File); ok && err == nil {
-		var info os.FileInfo
-		info, err = f.Stat()
-		if err == nil {
-			data = unchanging{f, info.ModTime()}
-		}
+		var file unchanging
+		file, err = newUnchanging(e.closed, f, size)
+		data, verify = file, file.verify
 	}
 	e.driver.Lock()
 	defer e.driver.Unlock()
@@ -107,7 +126,7 @@ func (e *Endpoint) PublishFrom(name string, number uint64, data io.ReaderAt, siz
 		}
 	}
 	e.withdrawLocked(name)
-	p.Version, e.objects.published[name] = number, p
+	p.Version, p.object.Verify, e.objects.published[name] = number, verify, p
 	e.objects.changed.send()
 	return nil
 }

@@ -106,7 +106,9 @@ func (s *Subscription) try(ctx context.Context, open func(size int64) (Storage, 
 	if err != nil {
 		return 0, err
 	}
-	s.release, err = t.fetch(t.keepInTouch(ctx), i, into, nil)
+	connected := t.heed(ctx)
+	go t.keepReporting(connected)
+	s.release, err = t.fetch(connected, i, into, nil)
 	if err != nil {
 		s.letGo()
 		return 0, err

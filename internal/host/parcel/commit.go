@@ -1,66 +1,108 @@
 package parcel
 
 import (
-	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"io/fs"
-	"os"
 	"path"
-	"sync"
 )
 
-// syncers is how many files are synced at once, so that a file system can put them in one transaction.
-const syncers = 32
+// move is one rename that a copy needs: of a file, or of a folder that is new.
+type move struct {
+	Path     string // within the copy
+	Replaces bool
+}
 
-// Commit syncs the copy, whose bytes must all have been written, and only then gives it its name, which it syncs too.
-func (l *Landing) Commit() error {
-	var all sync.WaitGroup
-	var failures [syncers]error
-	for n := range failures {
-		all.Go(func() {
-			for i := n; i < len(l.Entries) && failures[n] == nil; i += syncers {
-				if !l.Entries[i].Mode.IsDir() {
-					failures[n] = l.blame(i, syncOpened(l.create(i))) // an empty one is made only now
-				}
-			}
-		})
+// plan returns the moves that put the copy in its place, or why that place cannot take it. It follows no link.
+func (l *Landing) plan() (moves []move, err error) {
+	home, err := l.statFolder(".")
+	if err != nil {
+		return nil, err
 	}
-	all.Wait()
-	err := cmp.Or(failures[:]...)
+	exists := map[string]bool{} // the copy's folders that are there already
 	for i, e := range l.Entries {
-		if e.Mode.IsDir() && err == nil {
-			err = syncOpened(l.root.Open(l.staged(i)))
+		if i > 0 && !exists[path.Dir(e.Path)] {
+			continue
 		}
+		name, shown := path.Join(l.name, e.Path), path.Join(l.to, e.Path)
+		info, err := l.look(name)
+		switch {
+		case err != nil:
+			return nil, l.blame(i, err)
+		case info != nil && !e.Mode.IsDir() && (info.IsDir() || l.isLinkToFolder(info, shown)):
+			return nil, fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
+		case info == nil || !e.Mode.IsDir():
+			moves = append(moves, move{e.Path, info != nil})
+			continue
+		case info.Mode().Type() == fs.ModeSymlink:
+			return nil, fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
+		case !info.IsDir():
+			return nil, fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
+		}
+		folder, err := l.statFolder(name)
+		if err != nil {
+			return nil, err
+		}
+		if folder.Mnt_id != home.Mnt_id || folder.Dev_major != home.Dev_major || folder.Dev_minor != home.Dev_minor {
+			return nil, fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
+		}
+		exists[e.Path] = true
 	}
-	if err == nil {
-		err = l.move(l.staged(0), l.to)
-	}
-	for folder := l.to; folder != "." && err == nil; { // Land may have made any of them
-		folder = path.Dir(folder)
-		err = syncOpened(l.root.Open(folder))
-	}
+	return moves, nil
+}
+
+func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
+	return info.Mode().Type() == fs.ModeSymlink && l.watch.Do(func() (err error) {
+		info, err = l.offered.root.Stat(name)
+		return err
+	}) == nil && info.IsDir()
+}
+
+// Commit gives a copy that has been verified its name, and syncs that. Once it has begun to, it no longer heeds ctx.
+func (l *Landing) Commit(ctx context.Context) error {
+	err := l.inTurn(ctx, func() error {
+		err := l.checkPlace()
+		if err == nil && !l.inPlace {
+			err = l.place()
+		}
+		for folder := l.to; folder != "." && err == nil; { // Land may have made any of them
+			folder = path.Dir(folder)
+			err = l.offered.syncFolders(folder)
+		}
+		if err != nil {
+			return err
+		}
+		return l.checkPlace()
+	})
 	if err == nil {
 		l.Discard()
 	}
 	return err
 }
 
-// move renames a file or a folder, or puts what a folder holds into one that exists.
-func (l *Landing) move(from, to string) error {
-	if info, err := l.root.Stat(to); err != nil || !info.IsDir() {
-		return l.root.Rename(from, to)
-	}
-	children, err := fs.ReadDir(l.root.FS(), from)
-	for _, child := range children {
-		if err == nil {
-			err = l.move(path.Join(from, child.Name()), path.Join(to, child.Name()))
-		}
-	}
-	return cmp.Or(err, syncOpened(l.root.Open(to)))
-}
-
-func syncOpened(f *os.File, err error) error {
-	if err != nil {
+func (l *Landing) place() error {
+	if err := l.checkLock(); err != nil {
 		return err
 	}
-	return cmp.Or(f.Sync(), f.Close())
+	moves, err := l.plan()
+	switch {
+	case err != nil || len(moves) == 0:
+		return err
+	case len(moves) > 1:
+		return l.newMerge().run(moves, l.staged(0), func(top string) error { return l.checkEntries(top, true) })
+	}
+	if err := l.checkEntries(l.staged(0), true); err != nil {
+		return err
+	}
+	from, to := path.Join(l.staged(0), moves[0].Path), path.Join(l.name, moves[0].Path)
+	if err := l.rename(from, to); err != nil {
+		return err
+	}
+	if !moves[0].Replaces {
+		if err := l.checkEntries(l.name, true); err != nil { // the partial folder was being deleted
+			return errors.Join(err, l.rename(to, from))
+		}
+	}
+	return l.syncFolders(path.Dir(to))
 }

@@ -7,12 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"strings"
-	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/host/transfer"
@@ -22,15 +21,15 @@ import (
 // A copy is built in a hidden folder beside its destination, which its writer keeps locked:
 //
 //	.braid-partial-HASH/lock
-//	.braid-partial-HASH/try/data              the file or folder, to be renamed
-//	.braid-partial-HASH/try/pieces-1-STAMP    8 bytes of each piece's hash, once it has been written
+//	.braid-partial-HASH/try-STAMP-RANDOM/data      the file or folder, to be renamed
+//	.braid-partial-HASH/try-STAMP-RANDOM/pieces    8 bytes of each piece's hash, once it has been written
 //
-// Neither is synced until the end. A later try with the same stamp keeps the pieces that still have their hashes.
-// Anything else that is found there, such as another version than 1, is thrown away.
+// Neither is synced until the end. A later try with the same stamp renames the folder, so that the earlier can no longer
+// reach it, and keeps the pieces that still have their hashes. Any other try is thrown away.
 const (
 	partialPrefix = ".braid-partial-"
-	// lockPatience lets a try that has just been cut short leave.
-	lockPatience = 3 * time.Second
+	lockName      = "lock"
+	tryPrefix     = "try"
 	// Smaller files than largeFile are written faster together, at the end.
 	largeFile = 1 << 20
 )
@@ -38,30 +37,33 @@ const (
 // Landing is a copy that is being received. Goroutines may share its ReadAt and WriteAt.
 type Landing struct {
 	layout
-	root        *os.Root
-	to, partial string
-	lock        *os.File
-	ledger      *os.File
-	kept        []transfer.Piece
+	*claim
+	try     string
+	ledger  *os.File
+	kept    []transfer.Piece
+	inPlace bool // the destination is the source itself, and is left alone
 }
 
 // Land prepares for a copy to a path within root, which it borrows.
-func Land(ctx context.Context, root *os.Root, to string, m Manifest) (l *Landing, err error) {
-	if !fs.ValidPath(to) || to == "." || strings.Contains(to, partialPrefix) {
+func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watch) (l *Landing, err error) {
+	if !fs.ValidPath(to) || to == "." || strings.Contains(to, partialPrefix) || strings.Contains(to, mergingPrefix) {
 		return nil, fmt.Errorf("%q is not a path within the folder", to)
 	}
-	l = &Landing{root: root, to: to, partial: path.Join(path.Dir(to), fmt.Sprintf("%s%016x", partialPrefix, xxh3.HashString(path.Base(to))))}
+	l = new(Landing)
 	l.layout, err = layOut(m)
 	if err == nil {
-		err = l.checkKinds()
-	}
-	if err == nil {
-		err = l.claim(ctx)
+		l.claim, err = newClaim(ctx, disk{root, watch}, to)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := l.prepare(ctx); err != nil {
+	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
+	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, rand.Uint64()))
+	_, err = l.plan()
+	if err == nil {
+		err = l.prepare(ctx, alike)
+	}
+	if err != nil {
 		if ctx.Err() == nil {
 			l.Discard()
 		}
@@ -71,87 +73,85 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest) (l *Landing
 	return l, nil
 }
 
-// checkKinds refuses to put a file in a folder's place, or the reverse.
-func (l *Landing) checkKinds() error {
-	for i, e := range l.Entries {
-		name := path.Join(l.to, e.Path)
-		_, absent := l.root.Lstat(name)
-		switch info, err := l.root.Stat(name); {
-		case absent != nil && i == 0:
-			return nil
-		case absent == nil && err != nil && e.Mode.IsDir():
-			return fmt.Errorf("%s is a link there, which leads to no folder within the offered one", name)
+// prepare takes over an earlier try whose name begins alike, or makes every file anew.
+func (l *Landing) prepare(ctx context.Context, alike string) error {
+	earlier, err := l.list(l.partial)
+	for _, name := range earlier {
+		switch {
 		case err != nil:
-		case info.IsDir() && !e.Mode.IsDir():
-			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", name)
-		case !info.IsDir() && e.Mode.IsDir():
-			return fmt.Errorf("%s is a file there, and a folder cannot replace it", name)
+		case strings.HasPrefix(name, alike) && l.ledger == nil:
+			err = l.resume(path.Join(l.partial, name))
+		case strings.HasPrefix(name, tryPrefix):
+			err = l.removeAll(path.Join(l.partial, name))
 		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case l.ledger != nil:
+		return cmp.Or(l.checkRoom(l.Size()-l.findKept(ctx)), context.Cause(ctx))
+	}
+	if err := l.checkRoom(l.Size()); err != nil {
+		return err
+	}
+	if err := l.makeEntries(ctx); err != nil {
+		return err
+	}
+	return l.openLedger(os.O_CREATE) // last, to show that every entry has a name of its own
+}
+
+// resume opens the ledger of an earlier try, or throws the try away if it lacks a file.
+func (l *Landing) resume(earlier string) error {
+	if err := l.rename(earlier, l.try); err != nil {
+		return err
+	}
+	if l.checkEntries(l.staged(0), false) != nil || l.openLedger(0) != nil {
+		return l.removeAll(l.try)
 	}
 	return nil
 }
 
-// claim makes the partial folder, and locks it.
-func (l *Landing) claim(ctx context.Context) (err error) {
-	if err := l.root.MkdirAll(path.Dir(l.to), 0o777); err != nil {
+func (l *Landing) openLedger(flags int) error {
+	return l.watch.Do(func() (err error) {
+		l.ledger, err = l.root.OpenFile(path.Join(l.try, "pieces"), os.O_RDWR|flags, 0o600)
 		return err
-	}
-	for began := time.Now(); time.Since(began) < lockPatience && ctx.Err() == nil; time.Sleep(lockPatience / 100) {
-		if err := l.root.Mkdir(l.partial, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		name := path.Join(l.partial, "lock")
-		l.lock, err = l.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
-		if err == nil {
-			err = os.NewSyscallError("flock", unix.Flock(int(l.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB))
-		}
-		// Its last holder may have removed it meanwhile.
-		locked, _ := l.lock.Stat()
-		if named, _ := l.root.Stat(name); err == nil && os.SameFile(locked, named) {
-			return nil
-		}
-		l.lock.Close()
-		if err != nil && !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return fmt.Errorf("another copy is writing %s; of hosts that share a file system, name only one", l.to)
+	})
 }
 
-// prepare finds what an earlier try has left, and makes room for the rest.
-func (l *Landing) prepare(ctx context.Context) (err error) {
-	ledger := path.Join(l.partial, "try", fmt.Sprintf("pieces-1-%016x", l.Stamp))
-	l.ledger, err = l.root.OpenFile(ledger, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(l.root.RemoveAll(path.Dir(ledger)), l.root.Mkdir(path.Dir(ledger), 0o700))
-		if err == nil {
-			l.ledger, err = l.root.Create(ledger)
-		}
-	}
-	if err != nil {
+func (l *Landing) checkRoom(needed int64) error {
+	var space unix.Statfs_t
+	if err := l.watch.Do(func() error { return unix.Fstatfs(int(l.lock.Fd()), &space) }); err != nil {
 		return err
 	}
-	needed := l.Size() - l.findKept(ctx)
-	var disk unix.Statfs_t
-	if err := cmp.Or(context.Cause(ctx), unix.Fstatfs(int(l.lock.Fd()), &disk)); err != nil {
-		return err
-	}
-	if free := disk.Bavail * uint64(disk.Bsize); free < uint64(needed) && disk.Blocks > 0 {
+	if free := space.Bavail * uint64(space.Bsize); free < uint64(needed) && space.Blocks > 0 {
 		return fmt.Errorf("%s needs %.1f MB, and its disk has %.1f MB free: %w", l.to, float64(needed)/1e6, float64(free)/1e6, unix.ENOSPC)
 	}
-	for i, e := range l.Entries {
-		if e.Mode.IsDir() && err == nil {
-			err = l.root.MkdirAll(l.staged(i), e.Mode.Perm()|0o700)
+	return nil
+}
+
+// makeEntries is all that makes them. So one that is deleted stays missing, and no two can be the same file.
+func (l *Landing) makeEntries(ctx context.Context) error {
+	err := l.mkdir(l.try, 0o700)
+	for i := 0; i < len(l.Entries) && err == nil; i++ {
+		e := l.Entries[i]
+		if e.Mode.IsDir() {
+			err = l.mkdir(l.staged(i), e.Mode.Perm()|0o700)
+		} else {
+			err = l.with(l.staged(i), os.O_WRONLY|os.O_CREATE|os.O_EXCL, e.Mode|0o600, func(*os.File) error { return nil })
 		}
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("its file system cannot tell %s from another name in the copy; it may ignore case", path.Join(l.to, e.Path))
+		}
+		err = cmp.Or(l.blame(i, err), context.Cause(ctx))
 	}
 	return err
 }
 
-// findKept returns the bytes of the pieces that it finds.
+// findKept returns the bytes of the pieces that it finds. They may be only in the cache, which Verify would show.
 func (l *Landing) findKept(ctx context.Context) (bytes int64) {
 	buffer, hash := make([]byte, wire.ChunkSize), make([]byte, 8)
 	for at := int64(0); at < l.Size() && ctx.Err() == nil; at += wire.ChunkSize {
-		if _, err := l.ledger.ReadAt(hash, at/wire.ChunkSize*8); err != nil {
+		if l.watch.Do(func() error { return errorOf(l.ledger.ReadAt(hash, at/wire.ChunkSize*8)) }) != nil {
 			break
 		}
 		want, part := binary.BigEndian.Uint64(hash), buffer[:min(wire.ChunkSize, l.Size()-at)]
@@ -172,73 +172,68 @@ func (l *Landing) TakeKept() (kept []transfer.Piece) {
 	return kept
 }
 
-func (l *Landing) staged(entry int) string {
-	return path.Join(l.partial, "try", "data", l.Entries[entry].Path)
-}
-
-func (l *Landing) create(entry int) (*os.File, error) {
-	return l.root.OpenFile(l.staged(entry), os.O_WRONLY|os.O_CREATE, l.Entries[entry].Mode|0o600)
-}
+func (l *Landing) staged(entry int) string { return path.Join(l.try, "data", l.Entries[entry].Path) }
 
 // WriteAt stores one whole piece.
 func (l *Landing) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := l.split(p, offset, func(i int, part []byte, at int64) error {
-		f, err := l.create(i)
-		if err != nil {
-			return l.blame(i, err)
-		}
-		_, err = f.WriteAt(part, at)
-		// The disk starts now, so that little is left for Commit, which hears of any error.
-		if l.Entries[i].Size >= largeFile {
-			_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
-		}
-		return l.blame(i, cmp.Or(err, f.Close()))
+		return l.blame(i, l.with(l.staged(i), os.O_WRONLY, 0, func(f *os.File) error {
+			_, err := f.WriteAt(part, at)
+			// The disk starts now, so that little is left for Verify, which finds any error.
+			if l.Entries[i].Size >= largeFile {
+				_ = unix.SyncFileRange(int(f.Fd()), at, int64(len(part)), unix.SYNC_FILE_RANGE_WRITE)
+			}
+			return err
+		}))
 	})
 	if err == nil {
-		_, err = l.ledger.WriteAt(wire.AppendU64s(nil, transfer.PieceAt(p, int(offset)).Hash.Lo), offset/wire.ChunkSize*8)
-		err = l.blame(0, err)
+		hash := wire.AppendU64s(nil, transfer.PieceAt(p, int(offset)).Hash.Lo)
+		err = l.blame(0, l.watch.Do(func() error { return errorOf(l.ledger.WriteAt(hash, offset/wire.ChunkSize*8)) }))
 	}
 	return n, err
 }
 
 // blame gives an error the name that the sender knows, in place of the hidden one.
 func (l *Landing) blame(entry int, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("what had come of %s was deleted during the copy", path.Join(l.to, l.Entries[entry].Path))
+	}
 	if failed, ok := errors.AsType[*fs.PathError](err); ok {
 		return fmt.Errorf("write %s: %w", path.Join(l.to, l.Entries[entry].Path), failed.Err)
 	}
 	return err
 }
 
-// ReadAt implements io.ReaderAt, for pieces that have been stored. It works during and after Commit too.
+// ReadAt implements io.ReaderAt, for pieces that have been stored. It works during and after Commit too, but the
+// caller must check the hash: the destination may hold something else.
 func (l *Landing) ReadAt(p []byte, offset int64) (int, error) {
 	return l.split(p, offset, func(i int, part []byte, at int64) error {
 		err := l.read(l.staged(i), part, at)
 		if errors.Is(err, fs.ErrNotExist) {
-			err = l.read(path.Join(l.to, l.Entries[i].Path), part, at)
+			err = l.read(path.Join(l.newMerge().aside, l.Entries[i].Path), part, at)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			err = l.read(path.Join(l.name, l.Entries[i].Path), part, at)
 		}
 		return err
 	})
 }
 
 func (l *Landing) read(name string, part []byte, at int64) error {
-	f, err := l.root.Open(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	_, err = f.ReadAt(part, at)
-	return err
+	return l.with(name, os.O_RDONLY|unix.O_NONBLOCK, 0, func(f *os.File) error { return errorOf(f.ReadAt(part, at)) })
 }
+
+func errorOf(_ int, err error) error { return err }
 
 // Discard removes what has been stored and not committed. What it cannot, the next try does.
 func (l *Landing) Discard() {
-	_ = l.root.RemoveAll(path.Join(l.partial, "try"))
-	_ = l.root.Remove(path.Join(l.partial, "lock")) // last but one, since another copy may then begin
-	_ = l.root.Remove(l.partial)
+	l.ledger.Close()
+	_ = l.removeAll(l.try)
+	l.release()
 }
 
 // Close leaves what has been stored for a later try.
 func (l *Landing) Close() {
 	l.ledger.Close()
-	l.lock.Close()
+	l.close()
 }

@@ -1,6 +1,10 @@
 // Package parcel makes one run of bytes of a file or a folder, so that it can be sent as one transfer.Object
 // however many files it has (source.go), and makes files of those bytes again (landing.go).
 //
+// Neither end trusts names, times or the cache. The sender reads and lists its source a second time before it gives the digest.
+// The receiver locks the destination (claim.go), reads the copy back from its disk (verify.go), and only then renames it
+// (commit.go). If that takes several renames, they are all made or all undone (merge.go).
+//
 // It opens a file for each read or write, so it holds no more descriptors than it has callers.
 package parcel
 
@@ -19,7 +23,7 @@ const maxEntries = 1_000_000
 // Manifest lists what is sent. Its bytes are those of its files, in this order.
 type Manifest struct {
 	Entries []Entry `json:"entries"` // the first is ".", and a folder comes before what it holds
-	Stamp   uint64  `json:"stamp"`   // differs if any file has been touched
+	Stamp   uint64  `json:"stamp"`   // if it is the same, an earlier copy is worth resuming
 }
 
 // Entry is a file or a folder.
@@ -46,6 +50,8 @@ func layOut(m Manifest) (layout, error) {
 		switch {
 		case twice, !fs.ValidPath(e.Path), i > 0 && !isFolder[path.Dir(e.Path)], e.Mode&^(fs.ModePerm|fs.ModeDir) != 0, e.Size < 0, e.Mode.IsDir() && e.Size > 0:
 			return layout{}, fmt.Errorf("%q cannot be in a list of files", e.Path)
+		case mergingName.MatchString(path.Base(e.Path)):
+			return layout{}, fmt.Errorf("%s belongs to a copy into this folder, which is not finished", e.Path)
 		case e.Size > transfer.MaxObject-end:
 			return layout{}, fmt.Errorf("%q takes the copy past 16 TiB", e.Path)
 		}

@@ -29,16 +29,16 @@ func oneFile(size int64, stamp uint64) Manifest { return Manifest{[]Entry{{".", 
 func TestALaterTryKeepsOnlyIntactPiecesOfTheSameFiles(t *testing.T) {
 	root := must(os.OpenRoot(t.TempDir()))
 	defer root.Close()
-	first := must(Land(t.Context(), root, "f", oneFile(4*wire.ChunkSize, 1)))
+	first := must(Land(t.Context(), root, "f", oneFile(4*wire.ChunkSize, 1), new(Watch)))
 	for _, i := range []int64{0, 2, 3} {
 		must(first.WriteAt(bytes.Repeat([]byte{7}, wire.ChunkSize), i*wire.ChunkSize))
 	}
-	damaged := must(first.create(0))
+	damaged := must(first.root.OpenFile(first.staged(0), os.O_WRONLY, 0))
 	must(damaged.WriteAt([]byte{0}, 2*wire.ChunkSize+5))
 	damaged.Close()
 	first.Close()
 	for stamp, want := range []int{2, 0} {
-		later := must(Land(t.Context(), root, "f", oneFile(4*wire.ChunkSize, uint64(stamp+1))))
+		later := must(Land(t.Context(), root, "f", oneFile(4*wire.ChunkSize, uint64(stamp+1)), new(Watch)))
 		if kept := later.TakeKept(); len(kept) != want || (want > 0 && kept[1].Offset != 3*wire.ChunkSize) {
 			t.Errorf("with stamp %d it kept %v", stamp+1, kept)
 		}
@@ -50,8 +50,8 @@ func TestTwoCopiesDoNotWriteOneDestination(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root := must(os.OpenRoot(t.TempDir()))
 		defer root.Close()
-		defer must(Land(t.Context(), root, "f", oneFile(1, 1))).Close()
-		if _, err := Land(t.Context(), root, "f", oneFile(1, 2)); err == nil || !strings.Contains(err.Error(), "another copy is writing f") {
+		defer must(Land(t.Context(), root, "f", oneFile(1, 1), new(Watch))).Close()
+		if _, err := Land(t.Context(), root, "f", oneFile(1, 2), new(Watch)); err == nil || !strings.Contains(err.Error(), "another copy is writing f") {
 			t.Error(err)
 		}
 	})
@@ -65,7 +65,7 @@ func TestACopyThatCannotFitIsRefusedAndLeavesNothing(t *testing.T) {
 	if syscall.Statfs(folder, &disk) != nil || disk.Blocks == 0 || disk.Bavail >= transfer.MaxObject/uint64(disk.Bsize) {
 		t.Skip("any copy fits this disk")
 	}
-	if _, err := Land(t.Context(), root, "f", oneFile(transfer.MaxObject, 1)); !errors.Is(err, syscall.ENOSPC) || len(must(os.ReadDir(folder))) > 0 {
+	if _, err := Land(t.Context(), root, "f", oneFile(transfer.MaxObject, 1), new(Watch)); !errors.Is(err, syscall.ENOSPC) || len(must(os.ReadDir(folder))) > 0 {
 		t.Error(err)
 	}
 }

@@ -28,16 +28,19 @@ type Blob struct {
 	data   []byte
 	parts  [][]byte // by piece, in place of data
 	pieces []Piece
-	digest digest
+	digest Digest
 }
 
-// digest tells one blob from another of the same name.
-type digest struct {
+// Digest tells one blob from another of the same name.
+type Digest struct {
 	size, pieces int
 	hashes       xxh3.Uint128 // the pieces', added up
 }
 
-func (d *digest) add(size int, hash xxh3.Uint128) {
+// Add adds a piece. Their order does not matter.
+func (d *Digest) Add(p Piece) { d.add(p.Size, p.Hash) }
+
+func (d *Digest) add(size int, hash xxh3.Uint128) {
 	d.size, d.pieces = d.size+size, d.pieces+1
 	d.hashes.Hi, d.hashes.Lo = d.hashes.Hi+hash.Hi, d.hashes.Lo+hash.Lo
 }

@@ -25,8 +25,8 @@ type Download struct {
 
 	// Once a digest has been chosen.
 	chosen bool
-	want   digest
-	got    digest
+	want   Digest
+	got    Digest
 	came   bitset
 	owed   map[int]debt
 
@@ -54,7 +54,7 @@ type Request struct {
 type holder struct {
 	source   *source
 	answer   uint8 // zero, kindHave, kindHolds or kindLack
-	digest   digest
+	digest   Digest
 	inquired time.Time
 	asks     []*transport.Message
 	stock    // of an object

@@ -32,7 +32,7 @@ func FuzzObject(f *testing.F) {
 		name := Name{Job: id}
 		f.Add(encode(message{kind: kindAsk, manner: fresh, name: name, count: 8}), encode(message{kind: kindAsk, name: name, first: 2, count: 8}))
 		f.Add(encode(message{kind: kindHolds, name: name, body: bytes.Repeat([]byte{255}, wordSize)}), encode(message{kind: kindLack, name: name}))
-		f.Add(encode(message{kind: kindHave, name: name, digest: digest{size: 3, pieces: 1}}), encode(message{kind: kindPiece, name: name, first: 2, body: []byte("abc")}))
+		f.Add(encode(message{kind: kindHave, name: name, digest: Digest{size: 3, pieces: 1}}), encode(message{kind: kindPiece, name: name, first: 2, body: []byte("abc")}))
 	}
 	self, origin, stranger := mesh.Host{}, mesh.Host{Site: 1}, mesh.Host{ID: 1}
 	f.Fuzz(func(t *testing.T, first, second []byte) {

@@ -38,7 +38,7 @@ type message struct {
 	kind                 uint8
 	manner               manner
 	name                 Name
-	digest               digest
+	digest               Digest
 	first, count, offset int
 	serial               int // only about an object: see source
 	body                 []byte

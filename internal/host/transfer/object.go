@@ -49,9 +49,9 @@ type Storage interface {
 type Object struct {
 	// Notify, if set, is called when the object has become whole, has failed, or has become idle after that. It must not call back.
 	Notify func()
-	// ReadTwice makes the origin read everything again before it gives the digest. That finds a change which its reader does not report,
-	// and costs a second pass. Set it when something may be writing (journal/objects.md).
-	ReadTwice bool
+	// Verify, if set, is asked at the origin once it has read everything, and may block. If it fails, so does the
+	// object, and no receiver is given the digest. It is for finding a change that the reader does not report.
+	Verify func(read Digest) error
 
 	service      *Service
 	name         Name
@@ -64,8 +64,8 @@ type Object struct {
 
 	held     bitset
 	checks   []uint32 // by piece, a part of its hash: enough to keep damage from spreading. The digest has the last word
-	sum      digest   // of those held
-	final    digest   // zero until the origin has read it all
+	sum      Digest   // of those held
+	final    Digest   // zero until the origin has read it all
 	unread   int      // the first piece that the origin has not begun to read
 	skimming bool
 
@@ -133,6 +133,9 @@ func (o *Object) Held() int { return o.sum.size }
 
 // Whole reports whether every piece is held, and they add up to the origin's digest.
 func (o *Object) Whole() bool { return o.sum.pieces == o.pieces && o.sum == o.final }
+
+// Digest returns the origin's, once the object is whole.
+func (o *Object) Digest() Digest { return o.final }
 
 // Err returns why the object is closed, if it is.
 func (o *Object) Err() error { return o.err }

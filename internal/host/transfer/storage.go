@@ -19,12 +19,21 @@ const maxBusy = 8
 
 func (o *Object) pieceSize(i int) int { return min(wire.ChunkSize, o.size-i*wire.ChunkSize) }
 
+// ReadFull fills p from an offset.
+func ReadFull(r io.ReaderAt, p []byte, offset int) error {
+	n, err := r.ReadAt(p, int64(offset))
+	switch {
+	case n == len(p):
+		return nil
+	case err == nil || err == io.EOF:
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
 // ReadPiece fills p with the piece at an offset, and describes it.
 func ReadPiece(r io.ReaderAt, p []byte, offset int) (Piece, error) {
-	if n, err := r.ReadAt(p, int64(offset)); n < len(p) {
-		if err == io.EOF {
-			err = io.ErrUnexpectedEOF
-		}
+	if err := ReadFull(r, p, offset); err != nil {
 		return Piece{}, err
 	}
 	return PieceAt(p, offset), nil
@@ -160,33 +169,20 @@ func (o *Object) hold(now time.Time, i int, hash xxh3.Uint128) {
 	if o.receiver != nil {
 		o.spread(i)
 		o.service.transport.TickBy(now.Add(newsDelay))
-	} else if o.sum.pieces == o.pieces && o.ReadTwice {
-		o.readAgain()
+	} else if o.sum.pieces == o.pieces && o.Verify != nil {
+		o.verify(o.sum)
 	} else if o.sum.pieces == o.pieces {
 		o.final = o.sum
 	}
 	o.finish(now)
 }
 
-// readAgain gives the origin its digest, if no piece has changed.
-func (o *Object) readAgain() {
-	left := o.pieces
-	var from func(i int)
-	from = func(i int) {
-		o.read(i, func(now time.Time, buffer *wire.Frame) {
-			buffer.Release()
-			left--
-			if i+maxBusy < o.pieces {
-				from(i + maxBusy)
-			} else if left == 0 {
-				o.final = o.sum
-				o.finish(now)
-			}
-		})
-	}
-	for i := range min(maxBusy, o.pieces) {
-		from(i)
-	}
+// verify gives the origin its digest, if its owner agrees.
+func (o *Object) verify(read Digest) {
+	o.offload(func() error { return o.Verify(read) }, func(now time.Time) {
+		o.final = read
+		o.finish(now)
+	})
 }
 
 // spread has the other receivers told what has become of a piece.
@@ -217,7 +213,7 @@ func (o *Object) finish(now time.Time) {
 func (o *Object) CopyTo(w io.WriterAt, done func(error)) {
 	var unwritten error
 	o.offload(func() error {
-		var sum digest
+		var sum Digest
 		buffer := make([]byte, wire.ChunkSize)
 		for i := 0; i < o.pieces && unwritten == nil; i++ {
 			p, err := ReadPiece(o.reader, buffer[:o.pieceSize(i)], i*wire.ChunkSize)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,8 @@ import (
 )
 
 const progressEvery = 200 * time.Millisecond
+
+const helloID, copyID, progressID, openerID = 1, 2, 3, 4
 
 // Client is braid cp's connection to an agent.
 type Client struct {
@@ -32,7 +35,7 @@ func Connect(ctx context.Context, socket string) (*Client, error) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &Client{UnixConn: conn}
 	var hello reply
-	err = c.ask(request{ID: 1, Type: "hello", Version: Version}, nil)
+	err = c.ask(request{ID: helloID, Type: "hello", Version: Version}, nil)
 	if err == nil {
 		hello, err = c.hear()
 	}
@@ -68,12 +71,23 @@ func (c *Client) hear() (answer reply, err error) {
 
 // Copy is braid.Endpoint.Copy, of a name in a folder, by the agent.
 func (c *Client) Copy(folder, name string, targets []braid.Target, options braid.CopyOptions) error {
-	const copyID, progressID = 2, 3
+	names := []string{name}
+	for _, t := range targets {
+		names = append(names, t.Path)
+	}
+	for _, name := range names {
+		if !utf8.ValidString(name) { // JSON would make another name of it
+			return fmt.Errorf("%q: a name must be UTF-8", name)
+		}
+	}
 	opened, err := os.OpenFile(folder, unix.O_PATH, 0)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
+	if err := c.giveOpener(opened); err != nil {
+		return err
+	}
 	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name}}
 	for _, t := range targets {
 		req.Targets = append(req.Targets, target{t.Host.String(), t.Path})
@@ -93,4 +107,20 @@ func (c *Client) Copy(folder, name string, targets []braid.Target, options braid
 		}
 		poll.Reset(progressEvery)
 	}
+}
+
+// giveOpener lets the agent ask this process for what a folder's links lead to.
+func (c *Client) giveOpener(folder *os.File) error {
+	socket, err := startOpener(folder)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	if err := c.ask(request{ID: openerID, Type: "opener"}, unix.UnixRights(int(socket.Fd()))); err != nil {
+		return err
+	}
+	if _, err := c.hear(); err != nil {
+		return fmt.Errorf("the agent cannot take this copy; if it is older than this command, restart it: %w", err)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -40,6 +41,7 @@ type objects struct {
 	subscription *braid.Subscription // owned by the handling goroutine
 	subscribed   [2]string           // to which address and name
 	served       *os.File            // what the subscription has borrowed, and guards
+	opener       *net.UnixConn       // for its next copy; owned by the handling goroutine
 
 	mu       sync.Mutex
 	progress objectReply // of its last copy
@@ -47,7 +49,8 @@ type objects struct {
 
 // objectRequests begin a request, and return what waits for its answer. They borrow its file until then.
 var objectRequests = map[string]func(*rank, request, *os.File) (wait func() (objectReply, error), err error){
-	"publish": (*rank).publish, "withdraw": (*rank).withdraw, "receive": (*rank).receive, "copy": (*rank).copy, "progress": (*rank).progress,
+	"publish": (*rank).publish, "withdraw": (*rank).withdraw, "receive": (*rank).receive,
+	"opener": (*rank).takeOpener, "copy": (*rank).copy, "progress": (*rank).progress,
 }
 
 func (r *rank) handleObject(req arrival) {
@@ -140,6 +143,18 @@ func (r *rank) receive(req request, file *os.File) (func() (objectReply, error),
 	}, nil
 }
 
+func (r *rank) takeOpener(_ request, socket *os.File) (func() (objectReply, error), error) {
+	if r.objects.opener != nil {
+		return nil, errors.New("the next copy has an opener already")
+	}
+	opener, err := packetConn(socket)
+	if err == nil {
+		r.objects.opener = opener
+		context.AfterFunc(r.ctx, func() { opener.Close() })
+	}
+	return nil, err
+}
+
 func (r *rank) copy(req request, folder *os.File) (func() (objectReply, error), error) {
 	var targets []braid.Target
 	for _, t := range req.Targets {
@@ -155,9 +170,11 @@ func (r *rank) copy(req request, folder *os.File) (func() (objectReply, error), 
 		defer o.mu.Unlock()
 		held[target], o.progress = bytes, objectReply{Size: size, Held: held}
 	}}
+	files := newClientFiles(folder, o.opener)
+	o.opener = nil
 	return func() (objectReply, error) {
-		// The agent may be in a container in which the folder has no path.
-		return objectReply{}, r.agent.endpoint.Copy(r.ctx, os.DirFS(fmt.Sprint("/proc/self/fd/", folder.Fd())), req.Name, targets, options)
+		defer files.close()
+		return objectReply{}, r.agent.endpoint.Copy(r.ctx, files, req.Name, targets, options)
 	}, nil
 }
 

@@ -55,7 +55,7 @@ It uses this host's agent, or where none runs, the node file that --config gives
 	}
 	cmd.Flags().StringVar(&o.nodeFile, "config", "", "this host's node file")
 	cmd.Flags().StringVar(&o.socket, "socket", "", "the agent's socket (default: the node file's, $BRAID_AGENT, or /run/braid/agent.sock)")
-	cmd.Flags().DurationVar(&o.patience, "patience", time.Minute, "how long a host may be silent before it is given up")
+	cmd.Flags().DurationVar(&o.patience, "patience", time.Minute, "how long a host may be silent, or its disk may hang, before it is given up")
 	cmd.Flags().BoolVarP(&o.quiet, "quiet", "q", false, "print only errors")
 	cmd.MarkFlagsMutuallyExclusive("config", "socket")
 	RefuseEmpty(cmd.Flags(), "config", "socket", "patience")
@@ -66,9 +66,9 @@ func (o copyOptions) run(cmd *cobra.Command, source string, destinations []strin
 	if o.patience < 0 {
 		return errors.New("--patience cannot be negative")
 	}
-	whole, err := filepath.Abs(source)
-	if _, missing := os.Stat(source); missing != nil || err != nil {
-		return cmp.Or(missing, err)
+	folder, name, err := splitSource(source)
+	if err != nil {
+		return err
 	}
 	c, err := o.open(cmd.Context())
 	if err != nil {
@@ -83,12 +83,33 @@ func (o copyOptions) run(cmd *cobra.Command, source string, destinations []strin
 	if o.quiet {
 		bar.out = io.Discard
 	}
-	err = c.copy(filepath.Dir(whole), filepath.Base(whole), targets, braid.CopyOptions{Patience: o.patience, Progress: bar.update})
+	err = c.copy(folder, name, targets, braid.CopyOptions{Patience: o.patience, Progress: bar.update})
 	bar.clear()
 	if err == nil && !o.quiet {
 		fmt.Fprintf(cmd.OutOrStdout(), "copied %s in %.1f s to %s\n", source, time.Since(bar.began).Seconds(), strings.Trim(fmt.Sprint(targets), "[]"))
 	}
 	return err
+}
+
+// splitSource returns the folder that holds a source, and its name there. It leaves ".." to the kernel, since after a link that is not the folder written before.
+func splitSource(source string) (folder, name string, err error) {
+	meant, err := os.Stat(source)
+	if err != nil {
+		return "", "", err
+	}
+	folder, name = filepath.Split(strings.TrimRight(source, "/"))
+	if name != "" && name != "." && name != ".." {
+		return cmp.Or(folder, "."), name, nil
+	}
+	whole, err := filepath.Abs(source)
+	if written, _ := os.Stat(whole); err == nil && !os.SameFile(written, meant) {
+		if !filepath.IsAbs(source) {
+			here, _ := os.Getwd() // Abs has just had it
+			source = here + "/" + source
+		}
+		whole, err = filepath.EvalSymlinks(source)
+	}
+	return filepath.Dir(whole), filepath.Base(whole), err
 }
 
 // copier is an agent, or an endpoint of the command's own.
@@ -195,7 +216,7 @@ func (b *progressBar) clear() {
 	}
 }
 
-// offerFolders has an agent's endpoint receive copies, if its node file or its flags offer any folder.
+// offerFolders has an agent's endpoint receive copies into the folders that its node file and its flags offer, or tell senders that there are none.
 func offerFolders(endpoint *braid.Endpoint, offers []config.Offer, flags []string) (err error) {
 	var folders []braid.Folder
 	for _, o := range offers {
@@ -208,8 +229,6 @@ func offerFolders(endpoint *braid.Endpoint, offers []config.Offer, flags []strin
 		}
 		folders = append(folders, braid.Folder{Name: name, Path: path})
 	}
-	if len(folders) > 0 {
-		_, err = endpoint.Offer(folders...)
-	}
+	_, err = endpoint.Offer(folders...)
 	return err
 }

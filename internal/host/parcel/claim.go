@@ -1,0 +1,162 @@
+package parcel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// LockPatience lets a try that has just been cut short leave.
+const LockPatience = 5 * time.Second
+
+// claim is the sole right to write a destination. Its disk is the folder that holds that, and is opened once.
+type claim struct {
+	disk
+	offered disk
+	to      string // within the offered folder
+	name    string // the last part of that
+	partial string
+	lock    *os.File
+}
+
+// hidden returns the name of something that Braid keeps for another name.
+func hidden(prefix, name string) string { return fmt.Sprintf("%s%016x", prefix, xxh3.HashString(name)) }
+
+// newClaim locks a destination, and undoes any merge into it that was cut short.
+func newClaim(ctx context.Context, offered disk, to string) (*claim, error) {
+	c := &claim{disk: disk{watch: offered.watch}, offered: offered, to: to, name: path.Base(to), partial: hidden(partialPrefix, path.Base(to))}
+	for began := time.Now(); ; time.Sleep(30 * time.Millisecond) {
+		err := c.inTurn(ctx, func() error {
+			if err := c.watch.Do(c.tryLock); err != nil {
+				return err
+			}
+			return c.newMerge().recover()
+		})
+		if err == nil {
+			return c, nil
+		}
+		c.close()
+		taken := errors.Is(err, unix.EWOULDBLOCK)
+		switch {
+		case (taken || errors.Is(err, fs.ErrNotExist)) && time.Since(began) < LockPatience: // its last holder may just have removed the folder
+		case taken:
+			return nil, fmt.Errorf("another copy is writing %s; of hosts that share a file system, name only one", to)
+		default:
+			return nil, err
+		}
+	}
+}
+
+func (c *claim) tryLock() (err error) {
+	c.close()
+	if err := c.offered.root.MkdirAll(path.Dir(c.to), 0o777); err != nil {
+		return err
+	}
+	c.root, err = c.offered.root.OpenRoot(path.Dir(c.to))
+	if err != nil {
+		return err
+	}
+	if err := c.root.Mkdir(c.partial, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	c.lock, err = c.root.OpenFile(path.Join(c.partial, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err == nil {
+		err = os.NewSyscallError("flock", unix.Flock(int(c.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	}
+	if err != nil {
+		return err
+	}
+	return c.checkLock()
+}
+
+// checkLock fails if the lock has been deleted, so that another copy may have made its own.
+func (c *claim) checkLock() error {
+	named, err := c.look(path.Join(c.partial, lockName))
+	if err != nil {
+		return err
+	}
+	if locked, _ := c.lock.Stat(); !os.SameFile(locked, named) {
+		return fmt.Errorf("%s was deleted during the copy: %w", c.partial, fs.ErrNotExist)
+	}
+	return nil
+}
+
+// checkPlace fails if the folder that was opened no longer has its path.
+func (c *claim) checkPlace() error {
+	return c.watch.Do(func() error {
+		named, err := c.offered.root.Stat(path.Dir(c.to))
+		if opened, _ := c.root.Stat("."); ifThere(err) == nil && !os.SameFile(opened, named) {
+			return fmt.Errorf("%s was moved or deleted during the copy", path.Dir(c.to))
+		}
+		return err
+	})
+}
+
+// release gives up the lock, and removes the partial folder if that is empty.
+func (c *claim) release() {
+	if c.checkLock() == nil {
+		_ = c.remove(path.Join(c.partial, lockName))
+	}
+	c.lock.Close() // NFS and FUSE keep a deleted file in its folder while it is open
+	_ = c.remove(c.partial)
+}
+
+func (c *claim) close() {
+	c.lock.Close()
+	if c.root != nil {
+		c.root.Close()
+	}
+}
+
+// turns is a queue of this process's claims that are changing names.
+var turns struct {
+	sync.Mutex
+	queue []*turn
+}
+
+type turn struct {
+	path string // with a slash at its end
+	over chan struct{}
+}
+
+// inTurn does work once all that came earlier for the same destination, one within it or one around it, is over.
+// So no copy sees a folder that another is merging into, and a late one cannot replace what has been confirmed since.
+func (c *claim) inTurn(ctx context.Context, work func() error) error {
+	own := &turn{filepath.Join(c.offered.root.Name(), c.to) + "/", make(chan struct{})}
+	turns.Lock()
+	earlier := slices.Clone(turns.queue)
+	turns.queue = append(turns.queue, own)
+	turns.Unlock()
+	defer func() {
+		turns.Lock()
+		defer turns.Unlock()
+		turns.queue = slices.DeleteFunc(turns.queue, func(t *turn) bool { return t == own })
+		close(own.over)
+	}()
+	err := c.watch.Do(func() error {
+		for _, t := range earlier {
+			if strings.HasPrefix(t.path, own.path) || strings.HasPrefix(own.path, t.path) {
+				select {
+				case <-t.over:
+				case <-ctx.Done():
+				}
+			}
+		}
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return work()
+}

@@ -78,8 +78,9 @@ func newUnchanging(ctx context.Context, f *os.File, size int64) (unchanging, err
 		return unchanging{}, err
 	}
 	u := unchanging{File: f, modified: info.ModTime()}
-	u.digest, err = parcel.DigestOf(ctx, u, size)
 	parcel.ForgetRemote(f)
+	u.digest, err = parcel.DigestOf(ctx, u, size)
+	parcel.ForgetRemote(f) // or subscribers would be served this reading again, torn or not
 	return u, err
 }
 

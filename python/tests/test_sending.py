@@ -1,8 +1,10 @@
 """Versions and braid cp, through real agents."""
 
 import os
+import resource
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -79,3 +81,95 @@ def test_cp_with_an_agent_and_without(bare_lab, tmp_path):
         assert status == 1 and 'no folder named "modles", only ["models"]' in errors
     copies = {str(file.relative_to(tmp_path)): file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
     assert copies == dict.fromkeys(["model.pt", f"{SITES[1]}/renamed", *(f"{site}/run/model.pt" for site in SITES[1:])], data)
+
+
+@pytest.fixture
+def ends(bare_lab, tmp_path):
+    """Starts an agent at each of two sites, after a script that may mount things. Returns cp, and the second agent's process id."""
+    lab = bare_lab
+    (tmp_path / "in").mkdir()
+
+    def start_agent(site, script):
+        flags = "--config", lab.env(site)["BRAID_CONFIG"], "--socket", Path(sockets, site), "--offer=models=in"
+        shell = "unshare", "--map-root-user", "--mount", "sh", "-ec", f'cd "$0"; {script}; echo $$; exec "$@"', tmp_path
+        agent = lab.start(site, 0, [*shell, os.path.abspath(lab.binary), "agent", *flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        assert any("agent ready" in line for line in agent.stderr)
+        return int(agent.stdout.readline())
+
+    def cp(*words, cwd=tmp_path):
+        command = os.path.abspath(lab.binary), "cp", "-q", "--socket", Path(sockets, SITES[0]), *words
+        return subprocess.Popen(command, cwd=cwd, env={"PWD": str(cwd)}, stderr=subprocess.PIPE, text=True)
+
+    def start(sender="true", receiver="true"):
+        start_agent(SITES[0], sender)
+        return cp, start_agent(SITES[1], receiver)
+
+    with tempfile.TemporaryDirectory() as sockets:
+        yield start
+
+
+def errors_of(copy):
+    errors = copy.communicate(timeout=PATIENT)[1]
+    assert copy.returncode == bool(errors)
+    return errors
+
+
+def test_cp_sends_the_file_that_the_shell_would_open(ends, tmp_path):
+    for folder in "private", "store/run/step", "runs":
+        (tmp_path / folder).mkdir(parents=True)
+    for name in "private/key", "private/weights", "store/run/config", "runs/config":
+        (tmp_path / name).write_text(name)
+    (tmp_path / "runs/latest").symlink_to("../store/run/step")
+    for name in "key", "weights":
+        (tmp_path / "store/run/step" / name).symlink_to(tmp_path / "private" / name)
+    (tmp_path / "secret").symlink_to(tmp_path / "private/secret")
+    cp, _ = ends(sender="mount -t tmpfs none private; echo agent | tee private/key > private/secret")
+    to = f"{SITES[1]}:models/"
+
+    assert not errors_of(cp("../config", to, cwd=tmp_path / "runs/latest"))
+    assert not errors_of(cp("..", to, cwd=tmp_path / "runs/latest"))
+    (tmp_path / "secret").rename(tmp_path / "store/secret")
+    assert "store/secret: no such file" in errors_of(cp("store", to))
+    assert "must be UTF-8" in errors_of(cp("runs/config", to.encode() + b"caf\xe9"))
+    got = {str(file.relative_to(tmp_path / "in")): file.read_text() for file in (tmp_path / "in").rglob("*") if file.is_file()}
+    config = "store/run/config"
+    assert got == {"config": config, "run/config": config, "run/step/key": "private/key", "run/step/weights": "private/weights"}
+
+
+def test_cp_refuses_a_mount_point_before_it_replaces_anything(ends, tmp_path):
+    for top, text in ("run", "new"), ("in/run", "old"):
+        (tmp_path / top / "model").mkdir(parents=True)
+        for name in "config", "model/weights":
+            (tmp_path / top / name).write_text(text)
+    cp, _ = ends(receiver="mount --bind in/run/model in/run/model")
+    assert "run/model is a mount point there" in errors_of(cp("run", f"{SITES[1]}:models/"))
+    assert (tmp_path / "in/run/config").read_text() == "old"
+
+
+def start_long_copy(cp, tmp_path, *flags):
+    """Returns a copy that is under way, and the file that it is writing. The test must end it."""
+    with open(tmp_path / "weights", "wb") as source:
+        source.truncate(4 << 30)
+    copy = cp(*flags, "weights", f"{SITES[1]}:models/")
+    eventually(lambda: any(file.stat().st_size for file in tmp_path.glob("in/*/try*/data")))
+    return copy, next(tmp_path.glob("in/*/try*/data"))
+
+
+def test_cp_names_a_target_whose_disk_hangs(ends, tmp_path):
+    copy, staged = start_long_copy(ends()[0], tmp_path, "--patience=8s")
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "pipe").rename(staged)  # nobody reads it, so opening it never ends
+    assert f"copy to {SITES[1]}/0:models/: its disk has not answered for 8s" in errors_of(copy)
+
+
+def test_cp_outlasts_a_lack_of_descriptors(ends, tmp_path):
+    cp, receiver = ends()
+    copy, staged = start_long_copy(cp, tmp_path)
+    usual = resource.prlimit(receiver, resource.RLIMIT_NOFILE)
+    resource.prlimit(receiver, resource.RLIMIT_NOFILE, (3, usual[1]))
+    time.sleep(1)
+    stored = staged.stat().st_blocks
+    resource.prlimit(receiver, resource.RLIMIT_NOFILE, usual)
+    eventually(lambda: copy.poll() or staged.stat().st_blocks > stored + 4000)
+    copy.terminate()
+    assert "interrupted" in errors_of(copy)

@@ -40,12 +40,14 @@ type Watch struct {
 func (w *Watch) Do(operation func() error) error {
 	w.count(1)
 	defer w.count(-1)
-	if w.fault != nil {
-		if err := w.fault(); err != nil {
-			return err
+	return outlastShortage(func() error {
+		if w.fault != nil {
+			if err := w.fault(); err != nil {
+				return err
+			}
 		}
-	}
-	return outlastShortage(operation)
+		return operation()
+	})
 }
 
 func (w *Watch) count(more int) {
@@ -124,10 +126,12 @@ func (d disk) rename(from, to string) error {
 	return d.watch.Do(func() error { return d.root.Rename(from, to) })
 }
 
+var renameat2 = unix.Renameat2 // tests replace it
+
 // exchange swaps two names at one stroke. Some file systems, such as NFS, cannot.
 func (d disk) exchange(a, b string) error {
 	return d.with(".", unix.O_DIRECTORY, 0, func(f *os.File) error {
-		return os.NewSyscallError("renameat2", unix.Renameat2(int(f.Fd()), a, int(f.Fd()), b, unix.RENAME_EXCHANGE))
+		return os.NewSyscallError("renameat2", renameat2(int(f.Fd()), a, int(f.Fd()), b, unix.RENAME_EXCHANGE))
 	})
 }
 

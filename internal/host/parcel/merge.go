@@ -66,10 +66,10 @@ func (m *merge) run(moves []move, staged string, check func(top string) error) e
 }
 
 func (m *merge) moveAside(standIn string) error {
-	if err := m.offered.writeFile(m.pointer, []byte(m.to)); err != nil && !isReadOnly(err) { // the next copy to that name needs no pointer
+	if err := cmp.Or(m.mkdir(m.work, 0o777), m.mkdir(m.replaced, 0o700)); err != nil {
 		return err
 	}
-	if err := cmp.Or(m.mkdir(m.work, 0o777), m.mkdir(m.replaced, 0o700)); err != nil {
+	if err := m.offered.writeFile(m.pointer, []byte(m.to)); err != nil && !isReadOnly(err) { // the next copy to that name needs no pointer
 		return err
 	}
 	if err := m.makeStandIn(standIn); err != nil {

@@ -40,7 +40,7 @@ func isReadOnly(err error) bool {
 // makeStandIn makes none where folders cannot be swapped, or some file cannot be linked.
 func (m *merge) makeStandIn(at string) error {
 	m.Linked = map[string]uint64{}
-	err := m.mkdir(at, 0o700)
+	err := cmp.Or(m.removeAll(at), m.mkdir(at, 0o700)) // an earlier try may have begun one
 	if err == nil {
 		err = m.exchange(at, m.replaced) // both are empty, so this only shows whether it works
 	}

@@ -1,0 +1,277 @@
+package braid
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// staged matches what has come of the copies into a folder.
+const staged = "/.braid-partial-*/try*/data"
+
+// hooked calls a function before each opening.
+type hooked struct {
+	fs.FS
+	before func()
+}
+
+func (h hooked) Open(name string) (fs.File, error) {
+	h.before()
+	return h.FS.Open(name)
+}
+
+// midway is a folder that is read slowly. It calls a function once, when a copy has stored a megabyte in another.
+func midway(source, target string, do func()) fs.FS {
+	var done atomic.Bool
+	var opens atomic.Int64
+	return hooked{os.DirFS(source), func() {
+		time.Sleep(20*time.Millisecond + time.Duration(opens.Add(1))) // so nothing else runs at that instant
+		var stored int64
+		for _, name := range filesBelow(target + staged) {
+			if info, err := os.Stat(name); err == nil {
+				stored += info.Size()
+			}
+		}
+		if stored > 1e6 && !done.Swap(true) {
+			do()
+		}
+	}}
+}
+
+func filesBelow(pattern string) (names []string) {
+	tops, _ := filepath.Glob(pattern)
+	for _, top := range tops {
+		filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				names = append(names, name)
+			}
+			return nil
+		})
+	}
+	return names
+}
+
+func removeAll(pattern string) {
+	names, _ := filepath.Glob(pattern)
+	for _, name := range names {
+		os.RemoveAll(name)
+	}
+}
+
+// scramble changes every byte of a file, and neither its size nor its time.
+func scramble(name string) {
+	if info, err := os.Stat(name); err == nil {
+		f, _ := os.OpenFile(name, os.O_WRONLY, 0)
+		f.Write(noise(99, int(info.Size())))
+		f.Close()
+		os.Chtimes(name, time.Time{}, info.ModTime())
+	}
+}
+
+func TestACopyFailsAndReplacesNothingIfEitherEndIsDisturbed(t *testing.T) {
+	for name, c := range map[string]struct {
+		disturb func(source, target string)
+		want    string
+	}{
+		"a file that has come is deleted": {func(_, in string) { removeAll(in + staged + "/a") }, "run/a was deleted during the copy"},
+		"the disk loses a write":          {func(_, in string) { scramble(filesBelow(in + staged + "/a")[0]) }, "does not hold what was written"},
+		"an empty file is written":        {func(from, _ string) { os.Truncate(from+"/run/empty", 1) }, "run/empty changed"},
+		"a file that was sent grows":      {func(from, _ string) { os.Truncate(from+"/run/a", 9) }, "run/a changed"},
+		"a file is added":                 {func(from, _ string) { os.WriteFile(from+"/run/z", nil, 0o600) }, "run changed"},
+		"a file keeps its time":           {func(from, _ string) { scramble(from + "/run/a") }, "run changed"},
+		"a link takes the folder's place": {func(_, in string) { os.Symlink("other", in+"/run") }, "run is a link there"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			perform(t, 2, 1, func(s *stage) {
+				old := files{"other/a": "old"}
+				source, in := s.folderOf(files{"run/a": "new", "run/big": string(noise(1, 4e6)), "run/empty": ""}), s.folderOf(old)
+				s.offering(1, in)
+				disturbed := midway(source, in, func() { c.disturb(source, in) })
+				s.failsWith(s.bootForObjects(0).Copy(s.Context(), disturbed, "run", targets("in", "b"), CopyOptions{}), c.want)
+				time.Sleep(time.Second)
+				removeAll(in + "/.braid-partial-*")
+				s.holds(in, old)
+			})
+		})
+	}
+}
+
+func TestALinkWithinTheDestinationIsNotFollowed(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		old := files{"run/step-100/model": "100"}
+		source, in := s.folderOf(files{"run/best/model": "200"}), s.folderOf(old)
+		s.succeeds(os.Symlink("step-100", in+"/run/best"))
+		s.offering(1, in)
+		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{}), "run/best is a link there")
+		s.holds(in, old)
+	})
+}
+
+func TestAFileThatGoesOnPastItsSizeIsRefused(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		s.offering(1, s.TempDir())
+		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS("/proc"), "version", targets("in", "b"), CopyOptions{}), "holds more than the 0 bytes")
+	})
+}
+
+func TestOnlyBraidsOwnPartialFoldersAreLeftOut(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		sent := files{"run/.braid-partial-notes/a": "a", "run/.braid-partial-0123456789abcdef/b": "b"}
+		source, in := s.folderOf(sent), s.TempDir()
+		a, b := s.offering(0, source), s.offering(1, in)
+		ctx, interrupt := context.WithCancel(s.Context())
+		s.failsWith(b.Copy(ctx, midway(s.folderOf(files{"f": string(noise(1, 4e6))}), source+"/run", interrupt), "f", targets("in/run/", "a"), CopyOptions{}), "canceled")
+		s.succeeds(a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{}))
+		s.holds(in, sent)
+	})
+}
+
+func TestANewHardLinkIsNoChange(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		sent := files{"f": string(noise(1, 4e6))}
+		source, in := s.folderOf(sent), s.TempDir()
+		s.offering(1, in)
+		linked := midway(source, in, func() { os.Link(source+"/f", source+"/g") })
+		s.succeeds(s.bootForObjects(0).Copy(s.Context(), linked, "f", targets("in", "b"), CopyOptions{}))
+		s.holds(in, sent)
+	})
+}
+
+func TestACopyBeginsAgainIfWhatWasKeptIsOfAnotherVersion(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		a, source, in := s.bootForObjects(0), s.folderOf(files{"f": string(noise(1, 4e6))}), s.TempDir()
+		s.offering(1, in)
+		ctx, interrupt := context.WithCancel(s.Context())
+		s.failsWith(a.Copy(ctx, midway(source, in, interrupt), "f", targets("in", "b"), CopyOptions{}), "canceled")
+		scramble(source + "/f")
+		s.succeeds(a.Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), CopyOptions{}))
+		s.holds(in, files{"f": string(noise(99, 4e6))})
+	})
+}
+
+func TestAStaleCopyCannotWriteIntoItsSuccessor(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		later := files{"f": string(noise(2, 12e6))}
+		a, b, first, second, in := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"f": string(noise(1, 4e6))}), s.folderOf(later), s.TempDir()
+		s.offering(2, in)
+		outcome, begun := make(chan error, 1), make(chan struct{})
+		var paused atomic.Bool
+		stale := hooked{midway(first, in, func() {
+			paused.Store(true)
+			time.AfterFunc(time.Second, func() {
+				removeAll(in + "/.braid-partial-*")
+				outcome <- b.Copy(s.Context(), midway(second, in, func() { close(begun) }), "f", targets("in", "c"), CopyOptions{})
+			})
+		}), func() {
+			if paused.Load() {
+				<-begun
+			}
+		}}
+		s.failsWith(a.Copy(s.Context(), stale, "f", targets("in", "c"), CopyOptions{}), "deleted during the copy")
+		s.succeeds(<-outcome)
+		s.holds(in, later)
+	})
+}
+
+func TestAVanishedSenderGivesWayToAnother(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		a, in := s.bootForObjects(0), s.TempDir()
+		s.offering(2, in)
+		a.Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in, a.kill), "f", targets("in", "c"), CopyOptions{})
+		s.succeeds(s.bootForObjects(1).Copy(s.Context(), os.DirFS(s.folderOf(files{"f": "later"})), "f", targets("in", "c"), CopyOptions{}))
+		s.holds(in, files{"f": "later"})
+	})
+}
+
+func TestACopyThatItsSenderNoLongerHearsReplacesNothing(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		source, in := s.folderOf(files{"f": "new"}), s.folderOf(files{"f": "old"})
+		s.offering(1, in)
+		s.drop(func(from, _ mesh.Host) bool { // the target falls silent once it has the bytes
+			for _, name := range append(filesBelow(in+staged), in+"/f") {
+				if text, _ := os.ReadFile(name); string(text) == "new" {
+					return from.Site == 1
+				}
+			}
+			return false
+		})
+		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), CopyOptions{Patience: 2 * time.Second}), "no answer")
+		if text, _ := os.ReadFile(in + "/f"); string(text) != "old" {
+			s.Errorf("the file holds %q", text)
+		}
+	})
+}
+
+func TestACopyOntoItsOwnSourceReachesItsOtherTargets(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		sent := files{"run/a": string(noise(1, 1e6)), "run/b": "b"}
+		source, in := s.folderOf(sent), s.TempDir()
+		time.AfterFunc(5*time.Second, func() { s.offering(1, in) })
+		s.succeeds(s.offering(0, source).Copy(s.Context(), os.DirFS(source), "run", targets("in", "a", "b"), CopyOptions{}))
+		s.holds(source, sent)
+		s.holds(in, sent)
+	})
+}
+
+func TestACopyWaitsForATargetThatRefusesItWhileRestarting(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		stopping, in := s.bootForObjects(1), s.TempDir()
+		time.AfterFunc(5*time.Second, func() {
+			stopping.kill()
+			s.offering(1, in)
+		})
+		s.succeeds(s.bootForObjects(0).Copy(s.Context(), os.DirFS(s.folderOf(files{"f": "new"})), "f", targets("in", "b"), CopyOptions{}))
+		s.holds(in, files{"f": "new"})
+	})
+}
+
+func TestAListThatTakesLongToCrossIsNotSilence(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		a := s.bootForObjects(0)
+		s.offering(1, s.TempDir())
+		conn, err := a.Dial(s.Context(), "b/0:3")
+		s.succeeds(err)
+		conn.Write([]byte(`{"to":`))
+		s.succeeds(newTalk(conn, time.Second).hear(new(report), maxReport))
+
+		// And the sender hears those reports, from a target that takes its time over the list.
+		long := fstest.MapFS{}
+		for n := range 40 {
+			long[strings.Repeat("x", 1e6)+strconv.Itoa(n)] = new(fstest.MapFile)
+		}
+		slow, err := s.bootForObjects(2).Listen(copyPort)
+		s.succeeds(err)
+		go serveTalks(slow, func(t *talk) {
+			for range 5 {
+				time.Sleep(time.Second)
+				t.say(report{})
+			}
+			t.say(report{Error: "it was heard out"})
+			t.hear(new(json.RawMessage), maxReport)
+			time.Sleep(time.Second)
+		})
+		s.failsWith(a.Copy(s.Context(), long, ".", targets("in/run", "c"), CopyOptions{Patience: 3 * time.Second}), "it was heard out")
+	})
+}
+
+func TestAPublishedFileThatChangesAndKeepsItsTimeIsAnError(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		a, b, folder := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"f": string(versionOf(3))})
+		f, err := os.Open(folder + "/f")
+		s.succeeds(errors.Join(err, a.PublishFrom("weights", 3, f, int64(len(versionOf(3))))))
+		scramble(folder + "/f")
+		_, _, err = b.Subscribe(Addr{Site: "a"}, "weights").Next(s.Context())
+		s.failsWith(err, "version 3 failed at its publisher: the data changed")
+	})
+}

@@ -1,0 +1,250 @@
+package parcel
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/lab/filetree"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+var (
+	landingSeeds = flag.Uint64("seeds", 30, "how many landings to draw")
+	firstSeed    = flag.Uint64("first", 0, "the first one's seed")
+)
+
+// bench is a source named run, and a target that it is copied to with no network.
+type bench struct {
+	*testing.T
+	source   *Source
+	target   string
+	root     *os.Root
+	old, new filetree.Tree
+	swaps    bool // the target's file system can swap folders
+}
+
+func newBench(t *testing.T, sent, old filetree.Tree, swaps bool) *bench {
+	b, from := &bench{T: t, target: t.TempDir(), old: old, new: old.With(sent), swaps: swaps}, t.TempDir()
+	must(0, sent.Write(from))
+	must(0, old.Write(b.target))
+	b.source, b.root = must(List(t.Context(), os.DirFS(from), "run")), must(os.OpenRoot(b.target))
+	if !swaps {
+		renameat2 = func(int, string, int, string, uint) error { return unix.EINVAL }
+	}
+	t.Cleanup(func() {
+		renameat2 = unix.Renameat2
+		b.root.Close()
+	})
+	return b
+}
+
+// receive stores and verifies the copy.
+func (b *bench) receive(watch *Watch) (*Landing, error) {
+	l, err := Land(b.Context(), b.root, "run", b.source.Manifest, watch)
+	if err != nil {
+		return nil, err
+	}
+	kept := map[int64]bool{}
+	for _, p := range l.TakeKept() {
+		kept[int64(p.Offset)] = true
+	}
+	for at := int64(0); at < l.Size() && err == nil; at += wire.ChunkSize {
+		if piece := make([]byte, min(wire.ChunkSize, l.Size()-at)); !kept[at] {
+			must(b.source.ReadAt(piece, at))
+			_, err = l.WriteAt(piece, at)
+		}
+	}
+	if err == nil {
+		err = l.Verify(b.Context(), must(DigestOf(b.Context(), b.source, l.Size())))
+	}
+	return l, err
+}
+
+func (b *bench) copy(fault func() error) error {
+	l, err := b.receive(&Watch{fault: fault})
+	if l == nil {
+		return err
+	}
+	defer l.Close()
+	if err == nil {
+		err = l.Commit(b.Context())
+	}
+	if err != nil {
+		l.Discard()
+	}
+	return err
+}
+
+// commit is copy, with faults only once all has been verified.
+func (b *bench) commit(fault func() error) error {
+	watch := new(Watch)
+	l := must(b.receive(watch))
+	defer l.Close()
+	watch.fault = fault
+	return l.Commit(b.Context())
+}
+
+// judge demands the new tree after a success, and else the old or the new. It then has a restarted receiver finish the copy.
+func (b *bench) judge(outcome error) {
+	b.Helper()
+	whole := func(when string, mayBeAside bool) {
+		b.Helper()
+		got := must(filetree.Read(b.target))
+		if !maps.Equal(got, b.new) && (outcome == nil || !(maps.Equal(got, b.old) || (mayBeAside && len(got) == 0))) {
+			b.Fatalf("%s, with the outcome %v: %q", when, outcome, got.Differences(b.new))
+		}
+	}
+	whole("at first", !b.swaps)
+	must(0, Recover(b.Context(), b.root))
+	whole("after a restart", false)
+	outcome = b.copy(nil)
+	if left := must(filepath.Glob(b.target + "/.braid-*")); outcome != nil || len(left) > 0 {
+		b.Fatalf("the next try gave %v, and left %q", outcome, left)
+	}
+	whole("after the next try", false)
+}
+
+// failing fails so many operations in a row, from the so-manieth on. Failing all that are left stands for a kill.
+func failing(count *atomic.Int64, first, many int, err error) func() error {
+	return func() error {
+		if n := int(count.Add(1)); n >= first && n < first+many {
+			return err
+		}
+		return nil
+	}
+}
+
+const forever = 1 << 30
+
+func TestDrawnLandingsLeaveTheOldTreeOrTheNew(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*landingSeeds; seed++ {
+		t.Run(fmt.Sprint("first=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := rand.New(rand.NewPCG(seed, 1))
+				isFolder, old := r.IntN(6) > 0, filetree.Tree{}
+				sent := filetree.Draw(r, "run", isFolder)
+				if r.IntN(4) > 0 {
+					old = filetree.Draw(r, "run", isFolder)
+				}
+				swaps, operations := r.IntN(2) == 0, new(atomic.Int64)
+				must(0, newBench(t, sent, old, swaps).copy(failing(operations, 0, 0, nil)))
+				b, at := newBench(t, sent, old, swaps), 1+r.IntN(int(operations.Load()))
+				switch count := new(atomic.Int64); r.IntN(4) {
+				case 0:
+					must(0, b.copy(failing(count, at, 20, unix.EMFILE)))
+					b.judge(nil)
+				case 1:
+					b.judge(b.copy(failing(count, at, 1+r.IntN(3), unix.EIO)))
+				default:
+					outcome := b.copy(failing(count, at, forever, context.Canceled))
+					for outcome != nil && r.IntN(2) == 0 { // its successors are killed too, often as they undo its work
+						outcome = b.copy(failing(new(atomic.Int64), 1+r.IntN(60), forever, context.Canceled))
+					}
+					b.judge(outcome)
+				}
+			})
+		})
+	}
+}
+
+func checkpoint(text string, names ...string) filetree.Tree {
+	t := filetree.Tree{"run": {Mode: os.ModeDir | 0o700}, "run/sub": {Mode: os.ModeDir | 0o700}}
+	for _, name := range names {
+		t["run/"+name] = filetree.Node{Mode: 0o600, Data: text + name}
+	}
+	return t
+}
+
+// atEveryPoint tries a merge again and again, with the number of each of its operations in turn. try counts those.
+func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int)) {
+	for _, swaps := range []bool{true, false} {
+		for at, more := 1, true; more && !t.Failed(); at++ {
+			more = false
+			t.Run(fmt.Sprint(swaps, at), func(t *testing.T) {
+				count := new(atomic.Int64)
+				try(newBench(t, checkpoint("new", "a", "sub/b", "c"), checkpoint("old", "a", "sub/b", "log"), swaps), count, at)
+				more = int(count.Load()) >= at
+			})
+		}
+	}
+}
+
+func TestAMergeThatIsKilledAnywhereLeavesOneCheckpoint(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		b.judge(b.commit(failing(count, at, forever, context.Canceled)))
+	})
+}
+
+func TestAMergeKeepsTheFolderAndWhatOthersWriteInIt(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		folder, before := b.target+"/run", must(os.Stat(b.target+"/run"))
+		log := must(os.OpenFile(folder+"/log", os.O_WRONLY|os.O_APPEND, 0))
+		defer log.Close()
+		write := sync.OnceFunc(func() {
+			must(0, os.MkdirAll(folder+"/sub", 0o700))
+			must(0, os.WriteFile(folder+"/sub/note", []byte("note"), 0o600))
+			must(log.WriteString("more"))
+		})
+		must(0, b.commit(func() error {
+			if int(count.Add(1)) == at {
+				write()
+			}
+			return nil
+		}))
+		write()
+		b.new["run/sub/note"], b.new["run/log"] = filetree.Node{Mode: 0o600, Data: "note"}, filetree.Node{Mode: 0o600, Data: "oldlogmore"}
+		if wrong := must(filetree.Read(b.target)).Differences(b.new); wrong != nil || !os.SameFile(before, must(os.Stat(folder))) {
+			b.Errorf("it is another folder, or %q", wrong)
+		}
+	})
+}
+
+func TestAFolderThatIsMadeAnewAfterAKillIsLeftAlone(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		b.commit(failing(count, at, forever, context.Canceled))
+		anew := checkpoint("anew", "a", "c")
+		must(0, os.RemoveAll(b.target+"/run"))
+		must(0, anew.Write(b.target))
+		must(0, Recover(b.Context(), b.root))
+		got := must(filetree.Read(b.target))
+		maps.DeleteFunc(got, func(name string, _ filetree.Node) bool { return strings.HasPrefix(name, "run.braid-kept-") })
+		if wrong := got.Differences(anew); wrong != nil {
+			b.Error(wrong)
+		}
+	})
+}
+
+func TestAFileThatIsDeletedAsAFolderGetsItsNameFailsTheCopy(t *testing.T) {
+	b := newBench(t, checkpoint("new", "a", "c"), filetree.Tree{}, true)
+	outcome := b.commit(func() error {
+		os.Remove(b.target + "/run/c") // as rm -rf does, which had entered the folder under its hidden name
+		return nil
+	})
+	b.judge(outcome)
+}
+
+func TestNamesThatTheTargetCannotTellApartAreRefused(t *testing.T) {
+	b := newBench(t, checkpoint("new", "Cat", "cat"), filetree.Tree{}, true)
+	outcome := b.copy(func() error { // once there is a Cat, it is also found as cat
+		for _, made := range must(filepath.Glob(b.target + "/.braid-partial-*/try*/data/Cat")) {
+			os.Link(made, filepath.Dir(made)+"/cat")
+		}
+		return nil
+	})
+	if outcome == nil || !strings.Contains(outcome.Error(), "cannot tell run/cat from another name") {
+		t.Error(outcome)
+	}
+	b.judge(outcome)
+}

@@ -149,7 +149,7 @@ def test_cp_refuses_a_mount_point_before_it_replaces_anything(ends, tmp_path):
 def start_long_copy(cp, tmp_path, *flags):
     """Returns a copy that is under way, and the file that it is writing. The test must end it."""
     with open(tmp_path / "weights", "wb") as source:
-        source.truncate(4 << 30)
+        source.truncate(2 << 30)
     copy = cp(*flags, "weights", f"{SITES[1]}:models/")
     eventually(lambda: any(file.stat().st_size for file in tmp_path.glob("in/*/try*/data")))
     return copy, next(tmp_path.glob("in/*/try*/data"))

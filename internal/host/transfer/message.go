@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -28,7 +29,7 @@ type manner uint8
 
 const (
 	urgent manner = 1 << (4 + iota) // see Request
-	direct                          // by no detour, because other receivers need those links
+	direct                          // by no detour through a site that receives the object, which needs those links
 	fresh                           // any that the origin has yet to send to anyone
 	last                            // with parity, because a repair would hold up the end
 )
@@ -42,6 +43,8 @@ type message struct {
 	first, count, offset int
 	serial               int // only about an object: see source
 	body                 []byte
+
+	avoid mesh.SiteSet // not sent: if it is set, a direct piece may take detours through any other site
 }
 
 func (m *message) appendHead(b []byte, p wire.Protocol) []byte {

@@ -108,9 +108,28 @@ func (o *Object) send(l *listener, ask message) {
 		l.reading++
 		o.read(i, func(now time.Time, buffer *wire.Frame) {
 			l.reading--
-			o.service.upload(now, l.host, message{kind: kindPiece, name: o.name, manner: ask.manner, first: i, serial: max(ask.serial+n+1, 0), body: buffer.B}, buffer)
+			piece := message{kind: kindPiece, name: o.name, manner: ask.manner, first: i, serial: max(ask.serial+n+1, 0), body: buffer.B}
+			if ask.serial >= 0 { // a Push comes before all the receivers are known
+				piece.avoid = o.sitesToAvoid()
+			}
+			o.service.upload(now, l.host, piece, buffer)
 		})
 	}
+}
+
+// sitesToAvoid returns the sites that have a part in the object, or none if that leaves no site for a detour.
+func (o *Object) sitesToAvoid() mesh.SiteSet {
+	t := o.service.transport
+	busy := mesh.SetOf(t.Self().Site)
+	for _, l := range o.listeners {
+		busy = busy.With(l.host.Site)
+	}
+	for site := range t.Access.Table {
+		if !busy.Has(mesh.Site(site)) && t.Access.Table[t.Self().Site].Links[site].Up {
+			return busy
+		}
+	}
+	return 0
 }
 
 // Push sends a receiver that is just being told of the object what its link can carry until its first request comes.

@@ -103,6 +103,9 @@ func (s *Service) prepare(to mesh.Host, m message) transport.Message {
 		out.Mode, out.Priority = transport.Direct, -1
 	case m.manner&direct != 0:
 		out.Mode, out.Everywhere, out.Urgent = transport.Direct, true, m.manner&last != 0
+		if m.avoid != 0 {
+			out.Mode, out.Avoid = transport.Planned, m.avoid
+		}
 	}
 	return out
 }

@@ -34,7 +34,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) way {
 		relay, _ := t.open(m.peer, p, m.Class, nil)
 		return relay == nil
 	}
-	if !m.hurried() && m.Mode == Planned && len(r.planned) > 0 && !slices.ContainsFunc(r.planned, closed) {
+	if !m.hurried() && m.followsPlan(r) && !slices.ContainsFunc(r.planned, closed) {
 		return way{}
 	}
 	if w, room := t.surest(m.peer, r, m.Class); (m.hurried() && m.fits(w.path)) || (w.path.askWindow(now, m.Class) && room) {
@@ -46,13 +46,18 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) way {
 // hurried reports whether a message goes without waiting for credit or a window.
 func (m *Message) hurried() bool { return m.failures >= distrustAfter || m.Class == wire.Control }
 
+// followsPlan reports whether a message keeps to a route's planned paths. The plan knows nothing of sites to avoid.
+func (m *Message) followsPlan(r *route) bool {
+	return m.Mode == Planned && len(r.planned) > 0 && m.Avoid == 0
+}
+
 // choosePath chooses among the ways that are not lost, as the plan and the table advise.
 func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *access.Relay) {
 	m := q.messages[0]
 	switch {
 	case m.hurried():
 		return t.chooseInHaste(r, m)
-	case m.Mode == Planned && len(r.planned) > 0:
+	case m.followsPlan(r):
 		return t.choosePlanned(now, r, q)
 	}
 	if m.Mode != Direct && r.shortest.jammed() {
@@ -175,7 +180,7 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	latest := r.shortest.delay - r.shortest.held + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.shortest.jammed()
 	for _, p := range r.detours {
-		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && (!choosy || t.hasSpare(now, p.sites[1])) {
+		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && !q.messages[0].Avoid.Has(p.sites[1]) && (!choosy || t.hasSpare(now, p.sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

@@ -78,6 +78,8 @@ type Message struct {
 	Background bool
 	// Everywhere is for background traffic that uses all links at once. It takes half the share, and gives way to a step on every link.
 	Everywhere bool
+	// Avoid is the sites that a detour should not pass through. The shortest path may, and so may a message that keeps failing.
+	Avoid mesh.SiteSet
 
 	done      bool
 	sent      bool

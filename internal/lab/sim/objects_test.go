@@ -275,3 +275,24 @@ func TestAPausedReceiverHoldsUpNoOther(t *testing.T) {
 	s.await(patience, object.pending)
 	s.check()
 }
+
+func TestAnObjectTakesDetoursThroughSitesThatDoNotReceiveIt(t *testing.T) {
+	const size, fast = 16e6, 2e6
+	for _, direct := range []float64{fast / 20, fast} {
+		cfg := cluster(4, 1, 1)
+		usual := cfg.link
+		cfg.link = func(a, b int) linkSpec {
+			l := usual(a, b)
+			if min(a, b) == 0 && max(a, b) < 3 {
+				l.capacity = direct
+			}
+			return l
+		}
+		s := begin(t, cfg)
+		s.wait(2 * time.Second)
+		origin := s.hostAt[0][0]
+		took, copies := s.send(origin, size, s.others(origin, 1)[:2])
+		t.Logf("with direct links of %g B/s: %.2f s, and %.2f copies", direct, took, copies)
+		s.expect(took < 1.25*size/(fast+2*direct)+1.5, "too slow")
+	}
+}

@@ -98,12 +98,16 @@ func (c *certCommand) completeNodes(*cobra.Command, []string, string) ([]string,
 
 func (c *certCommand) issue(out io.Writer, store *config.Store, nodes []pki.Identity) error {
 	for _, id := range nodes {
+		kept := store.HasNodeFile(id)
 		if err := store.Issue(id, c.lifetime()); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Issued %s. Copy %s to its machine.\n", id, filepath.Dir(config.NodeFile(c.dir, id)))
+		if !kept && id.Role != pki.Operator {
+			fmt.Fprintln(out, "Its node.yaml is new, with default settings. First add any that the machine's copy has.")
+		}
 	}
-	return nil
+	return store.Publish()
 }
 
 func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Identity) error {
@@ -135,7 +139,7 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 			fmt.Fprintf(out, "Passed over %s, which is revoked. If it has a newer key than this directory knows of, copy its folder here and renew it.\n", id)
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, store.Publish())...)
 }
 
 // checkAllOnRecord names the cluster's nodes whose certificates would lapse unseen, as after a restore.
@@ -152,7 +156,7 @@ func (c *certCommand) revoke(out io.Writer, store *config.Store, nodes []pki.Ide
 	if err := store.Revoke(nodes...); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine. Running nodes also pass it to each other, but keep only their own on disk.\n", nodes)
+	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine. Running nodes also pass it to each other, but only relays save what they are passed.\n", nodes)
 	return nil
 }
 

@@ -1,0 +1,13 @@
+# A copy succeeded though its partial files had been deleted
+
+**Showed.** `rm -rf .braid-partial-*` ran while a folder was coming. `braid cp` exited with 0, and about 420 of 1,500 files were empty.
+
+**Found by** an independent check of copies.
+
+**Cause.** Every write, and the commit, made a missing file again. The digest was of bytes in memory.
+
+**Fix.** Each file is made once, before any piece. The copy is [read back](copy-forgets-a-write-error.md). Its entries are checked again after the rename, which is undone if one has gone: `rm` goes on in a folder that has been renamed.
+
+**Cost.** See [the figures](../verified-copies.md).
+
+**Test.** `TestACopyFailsAndReplacesNothingIfEitherEndIsDisturbed`, `TestAFileThatIsDeletedAsAFolderGetsItsNameFailsTheCopy`, and `TestDrawnCopiesAreExactOrChangeNothing`.

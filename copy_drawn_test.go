@@ -73,6 +73,7 @@ func (d *drawnCopy) anyFile(pattern string) (chosen string) {
 
 func (d *drawnCopy) strike() {
 	fault := d.rand.IntN(9)
+	d.Logf("fault %d", fault)
 	d.mayFail = fault > 1
 	switch fault {
 	case 0:

@@ -85,19 +85,19 @@ def test_cp_with_an_agent_and_without(bare_lab, tmp_path):
 
 @pytest.fixture
 def ends(bare_lab, tmp_path):
-    """Starts an agent at each of two sites, after a script that may mount things. Returns cp, and the second agent's process id."""
-    lab = bare_lab
+    """Starts two sites' agents, each after a script that may mount things. Returns cp, and the receiver's process id."""
+    lab, binary = bare_lab, os.path.abspath(bare_lab.binary)
     (tmp_path / "in").mkdir()
 
     def start_agent(site, script):
         flags = "--config", lab.env(site)["BRAID_CONFIG"], "--socket", Path(sockets, site), "--offer=models=in"
         shell = "unshare", "--map-root-user", "--mount", "sh", "-ec", f'cd "$0"; {script}; echo $$; exec "$@"', tmp_path
-        agent = lab.start(site, 0, [*shell, os.path.abspath(lab.binary), "agent", *flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        agent = lab.start(site, 0, [*shell, binary, "agent", *flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         assert any("agent ready" in line for line in agent.stderr)
         return int(agent.stdout.readline())
 
     def cp(*words, cwd=tmp_path):
-        command = os.path.abspath(lab.binary), "cp", "-q", "--socket", Path(sockets, SITES[0]), *words
+        command = binary, "cp", "-q", "--socket", Path(sockets, SITES[0]), *words
         return subprocess.Popen(command, cwd=cwd, env={"PWD": str(cwd)}, stderr=subprocess.PIPE, text=True)
 
     def start(sender="true", receiver="true"):

@@ -1,6 +1,7 @@
 package parcel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (l *Landing) Commit(ctx context.Context) error {
 	err := l.inTurn(ctx, func() error {
 		err := l.checkPlace()
 		if err == nil && !l.inPlace {
-			err = l.place()
+			err = l.place(ctx)
 		}
 		for folder := l.to; folder != "." && err == nil; { // Land may have made any of them
 			folder = path.Dir(folder)
@@ -81,8 +82,8 @@ func (l *Landing) Commit(ctx context.Context) error {
 	return err
 }
 
-func (l *Landing) place() error {
-	if err := l.checkLock(); err != nil {
+func (l *Landing) place(ctx context.Context) error {
+	if err := cmp.Or(l.verifyAgain(ctx), l.checkLock()); err != nil {
 		return err
 	}
 	moves, err := l.plan()
@@ -90,17 +91,14 @@ func (l *Landing) place() error {
 	case err != nil || len(moves) == 0:
 		return err
 	case len(moves) > 1:
-		return l.newMerge().run(moves, l.staged(0), func(top string) error { return l.checkEntries(top, true) })
-	}
-	if err := l.checkEntries(l.staged(0), true); err != nil {
-		return err
+		return l.newMerge().run(moves, l.staged(0), l.checkWhole)
 	}
 	from, to := path.Join(l.staged(0), moves[0].Path), path.Join(l.name, moves[0].Path)
 	if err := l.rename(from, to); err != nil {
 		return err
 	}
 	if !moves[0].Replaces {
-		if err := l.checkEntries(l.name, true); err != nil { // the partial folder was being deleted
+		if err := l.checkWhole(l.name); err != nil { // the partial folder was being deleted
 			return errors.Join(err, l.rename(to, from))
 		}
 	}

@@ -38,10 +38,14 @@ const (
 type Landing struct {
 	layout
 	*claim
-	try     string
-	ledger  *os.File
-	kept    []transfer.Piece
-	inPlace bool // the destination is the source itself, and is left alone
+	try    string
+	ledger *os.File
+	kept   []transfer.Piece
+
+	// From Verify.
+	digest  transfer.Digest
+	touched uint64 // see survey
+	inPlace bool   // the destination is the source itself, and is left alone
 }
 
 // Land prepares for a copy to a path within root, which it borrows.
@@ -105,7 +109,7 @@ func (l *Landing) resume(earlier string) error {
 	if err := l.rename(earlier, l.try); err != nil {
 		return err
 	}
-	if l.checkEntries(l.staged(0), false) != nil || l.openLedger(0) != nil {
+	if errorOf(l.survey(l.staged(0), false)) != nil || l.openLedger(0) != nil {
 		return l.removeAll(l.try)
 	}
 	return nil
@@ -223,7 +227,7 @@ func (l *Landing) read(name string, part []byte, at int64) error {
 	return l.with(name, os.O_RDONLY|unix.O_NONBLOCK, 0, func(f *os.File) error { return errorOf(f.ReadAt(part, at)) })
 }
 
-func errorOf(_ int, err error) error { return err }
+func errorOf[T any](_ T, err error) error { return err }
 
 // Discard removes what has been stored and not committed. What it cannot, the next try does.
 func (l *Landing) Discard() {

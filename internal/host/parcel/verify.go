@@ -3,7 +3,6 @@ package parcel
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,8 +10,10 @@ import (
 	"path"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/host/transfer"
@@ -83,7 +84,20 @@ func (l *Landing) Verify(ctx context.Context, want transfer.Digest) error {
 	if l.inPlace {
 		return nil
 	}
+	touched, err := l.survey(l.staged(0), true)
+	if err != nil {
+		return err
+	}
+	l.digest, l.touched = want, touched
 	return l.verify(ctx, l.staged(0), want)
+}
+
+// verifyAgain reads the copy back once more, if anything has touched it since Verify began.
+func (l *Landing) verifyAgain(ctx context.Context) error {
+	if touched, err := l.survey(l.staged(0), true); err != nil || touched == l.touched {
+		return err
+	}
+	return l.verify(ctx, l.staged(0), l.digest)
 }
 
 // isSource reports whether the destination looks like the very files that are being sent. Other targets may still need those.
@@ -174,17 +188,22 @@ func readBlocks(f *os.File, part []byte, at int64) error {
 	return nil
 }
 
-// checkEntries fails unless every entry is below top, with all its bytes if it should be whole.
-func (l *Landing) checkEntries(top string, whole bool) error {
-	return inParallel(context.Background(), readers, len(l.Entries), func(_, i int) error {
+// survey fails unless every entry is below top, with all its bytes if it should be whole. It returns a hash of the files' ctimes.
+func (l *Landing) survey(top string, whole bool) (uint64, error) {
+	var touched atomic.Uint64
+	err := inParallel(context.Background(), readers, len(l.Entries), func(_, i int) error {
 		e := l.Entries[i]
-		info, err := l.look(path.Join(top, e.Path))
-		switch {
+		switch info, err := l.look(path.Join(top, e.Path)); {
 		case info == nil:
 			return l.blame(i, cmp.Or(err, fs.ErrNotExist))
 		case info.Mode().Type() != e.Mode.Type(), !info.IsDir() && (info.Size() > e.Size || (whole && info.Size() < e.Size)):
-			return errors.New("what had come of " + path.Join(l.to, e.Path) + " was changed during the copy")
+			return fmt.Errorf("what had come of %s was changed during the copy", path.Join(l.to, e.Path))
+		case !info.IsDir():
+			touched.Add(xxh3.HashStringSeed(e.Path, uint64(info.Sys().(*syscall.Stat_t).Ctim.Nano())))
 		}
 		return nil
 	})
+	return touched.Load(), err
 }
+
+func (l *Landing) checkWhole(top string) error { return errorOf(l.survey(top, true)) }

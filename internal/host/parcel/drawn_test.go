@@ -248,3 +248,13 @@ func TestNamesThatTheTargetCannotTellApartAreRefused(t *testing.T) {
 	}
 	b.judge(outcome)
 }
+
+func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		outcome := b.commit(failing(count, at, forever, context.Canceled))
+		must(0, os.MkdirAll(b.target+"/run", 0o700))
+		must(0, os.WriteFile(b.target+"/run/note", nil, 0o600))
+		b.old["run/note"], b.new["run/note"] = filetree.Node{Mode: 0o600}, filetree.Node{Mode: 0o600}
+		b.judge(outcome)
+	})
+}

@@ -198,12 +198,18 @@ func (m *merge) restore() error {
 	switch other, err := m.look(m.name); {
 	case err != nil || unknown != nil:
 		return cmp.Or(err, unknown)
-	case standing:
-		return m.exchange(m.aside, m.name)
 	case other == nil:
 		return m.rename(m.aside, m.name)
+	case standing, m.StandIn == folderID{} && other.IsDir() && !slices.ContainsFunc(m.Moves, m.isTaken):
+		return m.putBack()
 	}
-	return m.rename(m.aside, keptName(m.name))
+	return m.rename(m.aside, keptName(m.name)) // what has the name may be another checkpoint, and the two must not mix
+}
+
+// isTaken reports whether a move's name may be in use, in a folder that has been made in place of the one that is aside.
+func (m *merge) isTaken(move move) bool {
+	info, err := m.look(path.Join(m.name, move.Path))
+	return info != nil || err != nil
 }
 
 // keptName is for something whose own name another program has taken meanwhile.

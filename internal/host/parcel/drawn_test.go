@@ -255,6 +255,7 @@ func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *tes
 		must(0, os.MkdirAll(b.target+"/run", 0o700))
 		must(0, os.WriteFile(b.target+"/run/note", nil, 0o600))
 		b.old["run/note"], b.new["run/note"] = filetree.Node{Mode: 0o600}, filetree.Node{Mode: 0o600}
+		must(0, Recover(b.Context(), b.root))
 		b.judge(outcome)
 	})
 }

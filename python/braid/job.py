@@ -6,6 +6,7 @@ import atexit
 import math
 import os
 import sys
+import time
 from contextlib import suppress
 from typing import Any, Callable, Iterable, Literal, Mapping, Sequence
 
@@ -26,6 +27,7 @@ Codec = Literal["lossless", "raw", "int8", "int4"]
 
 _STATE_WINDOW = 16 << 20  # bytes of shared memory that a state passes through
 _FINISH_TIMEOUT = 5.0  # seconds for which an exit is held up; an abort needs two wide-area delays
+_SEAT_POLL = 0.01  # seconds between questions about a seat, which takes a few wide-area delays
 _MOST_NOTICES = 16  # they wait behind a commit, and more would fill the socket, and block
 
 
@@ -331,11 +333,14 @@ class Job:
         already: they give the job's results, and take no input from this site. Then it is a member again.
         The state may be older than the one this site had, so some of them may be steps that it committed before.
         """
+        return self._catch_up(self.timeout)
+
+    def _catch_up(self, timeout: float) -> Bytes:
         self._require_no_step("catch_up")
         reply = None
         while reply is None:
             with suppress(ExcludedError):  # another rank of this host went away meanwhile
-                reply = self._connection.call("catch_up", self.timeout)
+                reply = self._connection.call("catch_up", timeout)
         state = np.empty(reply.get("length", 0), np.uint8)
         window = self._fetched.take(min(state.size, _STATE_WINDOW))
         for start in range(0, max(state.size, 1), _STATE_WINDOW):
@@ -396,8 +401,18 @@ class Job:
         """Whether the agent knows that an elastic job has ended."""
         return self._hello(timeout).get("over", False)
 
-    def _hello(self, timeout: float) -> dict[str, Any]:
-        request = self._connection.send("hello", version=VERSION)
+    def _take_seat(self) -> bool:
+        """After catch_up(), wait to be a member. False means that the next step will be a replay, or fail.
+
+        A site that has no answer within the timeout must reckon that its input is needed.
+        """
+        deadline = time.monotonic() + self.timeout
+        while (reply := self._hello(self.timeout, ask_for_seat=True)).get("seat_pending") and time.monotonic() < deadline:
+            time.sleep(_SEAT_POLL)
+        return not any(map(reply.get, ("missed", "behind", "over")))
+
+    def _hello(self, timeout: float, **fields: Any) -> dict[str, Any]:
+        request = self._connection.send("hello", version=VERSION, **fields)
         self._connection.wait(lambda: request.reply is not None, timeout)
         return request.reply or {}
 

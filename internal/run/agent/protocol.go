@@ -35,7 +35,8 @@ type request struct {
 	ID   uint64 `json:"id"`
 	Type string `json:"type"`
 
-	Version int `json:"version"` // hello
+	Version    int  `json:"version"` // hello
+	AskForSeat bool `json:"ask_for_seat"`
 
 	Job       jobSpec `json:"job"` // join
 	LocalRank int     `json:"local_rank"`
@@ -127,6 +128,8 @@ type reply struct {
 	StateWanted bool     `json:"state_wanted,omitempty"`
 	Returning   bool     `json:"returning,omitempty"`
 	Length      int      `json:"length,omitempty"`
+	Missed      bool     `json:"missed,omitempty"` // see braid.Job.AskForSeat
+	SeatPending bool     `json:"seat_pending,omitempty"`
 
 	objectReply
 }

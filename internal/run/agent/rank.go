@@ -123,6 +123,10 @@ func (r *rank) handle(req arrival) {
 	switch {
 	case req.Type == "hello":
 		answer, err = r.hello(req.Version)
+		if req.AskForSeat && r.group != nil {
+			answer.Missed, answer.SeatPending = r.job.lib.AskForSeat()
+			answer.Behind = r.job.lib.Behind()
+		}
 	case !r.greeted:
 		err = errors.New("the first request must be hello")
 	case req.lost:

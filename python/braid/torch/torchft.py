@@ -46,11 +46,13 @@ class ProcessGroupBraid(ProcessGroupWrapper):
     def errored(self) -> Exception | None:
         """Commit the all-reduces made since the last call, and return the reason if that fails."""
         uncommitted, self._uncommitted = self._uncommitted, False
-        if not uncommitted or self._pg is None:
+        if not uncommitted:
             return None
+        if self._pg is None:
+            return BraidError("the process group was aborted before its step had committed")
         try:
             self.parent.sync.commit()
-        except BraidError as error:
+        except Exception as error:  # Gloo's too, if a replica at this site has died. torchft expects none to be raised
             return error
         return None
 

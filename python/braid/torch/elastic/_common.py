@@ -18,6 +18,7 @@ from .._data._collectives import Collective
 from .._models._guard import digest
 from .._models._spoilt import local
 from .._models.fsdp import teams_of
+from ._fixed import Fixed
 
 Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
@@ -74,6 +75,7 @@ class Common:
         fragments: The names of the weights in each.
         iteration: The first that no round has covered.
         unstepped: The names of the weights that have had no outer step.
+        fixed: What the model has besides, which no round syncs.
         was_replaced: A state that differs from it has been loaded.
     """
 
@@ -94,6 +96,7 @@ class Common:
         for number, buffer in enumerate(self.buffers.values()):
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
+        self.fixed = Fixed(model)
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -104,12 +107,16 @@ class Common:
         return weights | {name: self._model.get_buffer(name) for name in self.buffers}
 
     def take_model(self) -> None:
+        self.fixed.check_layout()
         copy_all(self.weights | self.buffers, self.own())
 
     def reset_model(self) -> None:
         copy_all(self.own(), self.weights | self.buffers)
 
     def state_dict(self) -> dict[str, Any]:
+        return {**self.checkpoint(), "fixed": dict(self.fixed.digests)}
+
+    def checkpoint(self) -> dict[str, Any]:
         frozen = {name: parameter.detach() for name, parameter in self._frozen.items()}
         progress = {"iteration": self.iteration, "unstepped": "\n".join(sorted(self.unstepped))}
         return {"settings": dict(self._settings), **progress, "tensors": self.weights | self.buffers | frozen}
@@ -117,6 +124,7 @@ class Common:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         if state["settings"] != self._settings:
             raise BraidError(f"the run began with {state['settings']}, and this DiLoCo was given {self._settings}")
+        self.fixed.compare(state.get("fixed", {}))
         _reshard(self._model)
         tensors = self.state_dict()["tensors"]
         before = list(map(digest, tensors.values()))
@@ -138,6 +146,7 @@ class Exchange:
 
     @torch.no_grad()
     def __init__(self, common: Common, names: list[str], has_trained: bool) -> None:
+        common.fixed.check()
         own = common.own()
         self._common, self._has_trained = common, has_trained
         self._sent = {name: local(own[name]).clone() for name in names}
@@ -159,12 +168,13 @@ class Exchange:
         yield _collectives.all_reduce([self._share], "avg")
 
     @torch.no_grad()
-    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float) -> None:
-        """The step has committed. The model goes to the new common weights, but for a share of its own to ``keep``."""
+    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool) -> None:
+        """The step has committed. The model goes to the new common weights, but for a share of its own to ``keep`` if it has trained by now."""
         common, own = self._common, self._common.own()
-        if share := self._share.item():
+        share = self._share.item()
+        if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
             common.before_step(outer, make, self._sent)
-            for name, move in zip(self._sent, self._moves.div_(share).split(_collectives.lengths(list(self._sent.values())))):
+            for name, move in zip(self._sent, self._moves.div_(share or 1).split(_collectives.lengths(list(self._sent.values())))):
                 common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
                 local(gradient).copy_(move.view(local(gradient).shape))
             outer.step()
@@ -172,4 +182,4 @@ class Exchange:
         copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
         for name in self._sent:
             weight = local(common.weights[name])
-            local(own[name]).copy_(weight.lerp(local(own[name]).to(weight.dtype), keep * self._has_trained))
+            local(own[name]).copy_(weight.lerp(local(own[name]).to(weight.dtype), keep * has_trained))

@@ -48,7 +48,7 @@ class Packed:
         yield self._head
         for tensor in self._plain.values():
             for piece in raw(tensor).split(_PIECE):
-                yield piece.cpu().numpy()
+                yield np.from_dlpack(piece.cpu())  # numpy() would fix the size of its storage for good
 
     def whole(self) -> Bytes:
         data, start = np.empty(self.size, np.uint8), 0
@@ -64,6 +64,6 @@ def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
     description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
     for number, (shape, stride, dtype) in layouts.items():
         tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
-        raw(tensor).numpy()[:] = data[start : start + tensor.nbytes]
+        raw(tensor).copy_(torch.from_numpy(data[start : start + tensor.nbytes]))
         start += tensor.nbytes
     return description, tensors

@@ -51,6 +51,8 @@ _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for 
 _PAUSE = 0.25  # seconds between steps that only wait for a site
 _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
 _MOST_SITES = 32
+_NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
+_WORST = (2 * _NO_CHECKPOINT - 1) * _MOST_SITES  # see Elastic._best
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
 _UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
 _ONE_CHECKPOINT = "launch it with one script, and with one checkpoint at all its hosts or at none"
@@ -165,7 +167,7 @@ class Elastic:
             raise ValueError('a "braid" world needs all its sites: init_process_group("nccl"), or "gloo", makes one of this site')
         if min_sites < 1:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
-        job = self._job = _join(min_sites, options or {})
+        job = self._job = self._new_job(min_sites, options or {})
         _await_neighbours(job)
         self.site, self._iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
@@ -175,7 +177,8 @@ class Elastic:
         self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
-        self._best = -_MOST_SITES  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
+        self._has_checkpoint = False
+        self._best = _WORST  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
         self._called_at = 0  # the iteration with which the script called attempts()
         self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
@@ -201,6 +204,9 @@ class Elastic:
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
 
+    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
+        return _join(min_sites, options)
+
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
         return Replica([part for part in state.values() if isinstance(part, torch.nn.Module)], self._sync, self.rank)
 
@@ -214,7 +220,7 @@ class Elastic:
 
     @iteration.setter
     def iteration(self, iteration: int) -> None:
-        self._iteration = iteration
+        self._iteration, self._has_checkpoint = iteration, True
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -413,7 +419,7 @@ class Elastic:
         job._join_anew()
         _await_neighbours(job)
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
-        self._best = -_MOST_SITES
+        self._best = _WORST
 
     # Attempts.
 
@@ -541,9 +547,12 @@ class Elastic:
                 return
             self._start(iterations)
 
+    def _fetch_state(self) -> Bytes:
+        return self._job.catch_up()
+
     def _catch_up(self) -> None:
         job = self._job
-        part = job.catch_up()
+        part = self._fetch_state()
         self._behind = len(self._site.exchange(job.commits)) > 1
         if self._behind:
             return
@@ -561,11 +570,11 @@ class Elastic:
         """
         job, source, part = self._job, self._first, np.empty(0, np.uint8)
         if not self._loaded:
-            checkpoints = self._site.exchange(self._epochs.began)
-            self._iteration = max(checkpoints)
+            checkpoints = self._site.exchange(self._epochs.began if self._has_checkpoint else _NO_CHECKPOINT)
+            self._iteration = max(0, *checkpoints)
             self._epochs.start(self._iteration)
             self._closed_at = self._iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._best = max(self._best, (2 * self._iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
+            self._best = max(self._best, (2 * max(checkpoints) + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
                 step.broadcast(np.zeros(1), self._root(source))

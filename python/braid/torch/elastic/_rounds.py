@@ -1,0 +1,99 @@
+"""DiLoCo's elastic job, in which an iteration is a whole round of training."""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Mapping
+from typing import Any, cast
+
+from ..._arrays import Bytes
+from ...job import Job
+from .._layout import log
+from .._steps._work import Work
+from .._steps.sync import Sync
+from ._common import Common, Exchange
+from ._replica import Buffers
+from .elastic import Elastic
+
+
+class _Unwatched(Sync):
+    """The model's backward passes are no part of its steps, and nothing waits for a result before the commit."""
+
+    def __init__(self, *args: Any) -> None:
+        super().__init__(*args)
+        self.follows_backward = False
+
+    def finish_with_backward(self, work: Work) -> None:
+        pass
+
+
+class _Replica:
+    """In place of Elastic's: no gradient leaves the site, and the buffers that travel are copies."""
+
+    def __init__(self, common: Common, sync: Sync, rank: int) -> None:
+        self.teams = self.buffer_teams = common.teams
+        buffers = Buffers(common.outgoing, sync, rank)
+        self.send, self.apply = functools.partial(buffers.send, self.teams), buffers.apply
+        self.begin = self.put_back = self.with_gradients = self.reset_gradients = lambda *unused: None
+        self.count_buffer_teams = lambda: common.teams
+
+
+class Rounds(Elastic):
+    """A round may outlast the timeout, and the members admit a site and share their state only between two.
+
+    A site that returns cannot know how long that will be. So it waits for both until the job ends.
+    """
+
+    _new_sync = _Unwatched
+
+    def __init__(self, min_sites: int, options: Mapping[str, Any], **state: Any) -> None:
+        super().__init__(min_sites, options, **state)
+        self.timeout = self._job.timeout  # as it was given
+        self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
+        self._lacks_seat = False
+        self.members: list[str] = []  # of the last round, or else those from which the state after it came
+
+    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
+        while True:
+            try:
+                return super()._new_job(min_sites, options)
+            except TimeoutError as error:
+                log.warning("%s. It goes on waiting, since the others may be amid a round", error)
+
+    def _new_replica(self, state: Mapping[str, Any]) -> Any:
+        return _Replica(state["common"], self._sync, self.rank)
+
+    def _fetch_state(self) -> Bytes:
+        part = self._job._catch_up(math.inf)
+        self.members = self._job.members if self._job.commits > 1 else []  # the first is the start
+        self._lacks_seat = True
+        return part
+
+    @property
+    def number(self) -> int:
+        """Of the state's next round."""
+        return self._iteration
+
+    def warn(self, iteration: int, what: str) -> None:
+        if self._is_first_rank:
+            log.warning("%s, iteration %d: %s", self.site, iteration, what)
+
+    def at_any_rank(self, holds: bool) -> bool:
+        return any(self._site.exchange(holds))
+
+    def ranks_agree_on(self, number: int) -> bool:
+        return len(self._site.exchange(number)) == 1
+
+    def take_seat(self) -> bool:
+        """Become a member before training, or return False if the next round cannot have this site's input."""
+        self._lacks_seat = self._lacks_seat and self.at_any_rank(not self._job._take_seat())
+        return not self._lacks_seat
+
+    def send(self, exchange: Exchange, round_time: float) -> Work:
+        """A site that has returned or resumed may have begun its round just now, so it is late only ``round_time`` after the timeout."""
+        self._job.timeout, self._returning_since = self.timeout + round_time, None
+        self._sync.begin()
+        self._sync.start(*exchange.collectives())
+        self._send_checks()
+        return cast(Work, self._sync.commit(async_op=True))

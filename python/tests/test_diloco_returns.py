@@ -70,7 +70,7 @@ def test_a_site_returns_though_a_round_outlasts_its_timeout(sites):
 
 def test_a_site_that_sends_before_it_has_trained_does_not_count(sites):
     relaunch(sites, "north", min_sites=2, pause=2, delay=ROUND, fragments=2)
-    moves = sites.result("east", "west")[1][1:]  # the first only gives the optimizer a state
+    moves = sites.result("east", "west")[1][2:]  # the first two only give the optimizer a state
     assert moves[sites.wait("back north") // ROUND] == pytest.approx(ROUND)
 
 

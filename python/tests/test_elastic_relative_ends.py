@@ -142,3 +142,25 @@ def test_a_site_without_the_checkpoint_gives_no_gradient_in_a_loop_that_only_loo
     sites.launch(script, **more)
     assert failed(sites.ends("north"), "BraidError", "lacks the checkpoint"), sites.ends("north")
     assert sites.result("east", "west") == (2, ["east", "west"])
+
+
+def in_two_phases(rank):
+    """One statement makes both loops, and the checkpoint is from after the first, which its run left with `break`."""
+    trainer, first = scheduled(2), int(rank.site != "north")
+    trainer.elastic.iteration = first * STEPS
+    for phase in range(first, 2):
+        for attempt in trainer.elastic.attempts(100):
+            if trainer.take(attempt):
+                return phase, attempt.members
+
+
+def test_a_site_without_the_checkpoint_enters_no_loop_that_lacks_a_number(sites):
+    sites.launch(in_two_phases)
+    assert failed(sites.ends("north"), "BraidError", "epoch=epoch")
+    assert sites.result("east", "west") == (1, ["east", "west"])
+
+
+def test_a_run_without_a_name_is_refused(sites):
+    sites.job = ""
+    sites.launch(in_two_phases)
+    assert failed(sites.ends(), "BraidError", "BRAID_JOB")

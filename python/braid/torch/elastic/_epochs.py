@@ -4,6 +4,7 @@ An epoch is one call of attempts(), and is known only by what that call was give
 
     No call may repeat the number, or else the end, of a loop that was left early.
     A site passes over the calls that the members have left, enters the one that they are in, and stops alone at any other.
+    If it lacks the checkpoint that the run resumed from, only a number can tell it which that is.
     Every step compares the sites' calls and iterations, and after a loop that was left early their states too.
 """
 
@@ -87,7 +88,6 @@ class Epochs:
         began: The iteration at which it last made one, other than after an epoch that it passed over. At first, its checkpoint's.
         since: The commit at which this site last fetched a state, or 0 if it has only had its own.
         has_tried: It has entered an attempt of its last call.
-        is_unproven: It lacks the run's checkpoint, and has yet to go round the unnumbered loop that it has entered.
     """
 
     def __init__(self) -> None:
@@ -95,7 +95,7 @@ class Epochs:
         self.call: Call = None, 0
         self.statement = ""
         self.began = self.since = self._stamp = self._number = 0
-        self.has_tried = self.is_unproven = False
+        self.has_tried = False
         self._passed: set[Call] = set()  # since it last entered one
         self._unsure: set[int | None] = set()  # the numbers of those whose ends it has read, though nobody knows them
 
@@ -151,8 +151,9 @@ class Epochs:
         """The site has loaded the state of that iteration, and does not pass over its call. Returns why it must stop, if so."""
         history, (number, end) = self.history, self.call
         passed, unsure, self._passed, self._unsure = self._passed, self._unsure, set(), set()
-        self.is_unproven = number is None and self.began < history.started
-        if (unsure and number in (None, *unsure) and iteration < end) or (self.is_unproven and end == math.inf):
+        follows_a_number = history.previous in passed and (history.previous or self.call)[0] is not None
+        is_unproven = number is None and self.began < history.started and not follows_a_number
+        if (is_unproven or (unsure and number in (None, *unsure))) and iteration < end:
             return LACKS_CHECKPOINT
         if self.began < history.started and history.previous is None and iteration < end and self._may_be_behind(passed):
             return LACKS_CHECKPOINT

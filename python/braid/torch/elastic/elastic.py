@@ -14,6 +14,7 @@ import dis
 import functools
 import inspect
 import math
+import os
 import secrets
 import sys
 import threading
@@ -37,7 +38,7 @@ from .._models._guard import Guard, digest
 from .._steps import _pipeline
 from .._steps.sync import Sync
 from ..backend import BraidProcessGroup
-from ._epochs import LACKS_CHECKPOINT, NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
+from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
 from ._packed import Packed
 from ._passed import Embargo, PassedEpoch
 from ._replica import Replica
@@ -167,6 +168,8 @@ class Elastic:
             raise ValueError('a "braid" world needs all its sites: init_process_group("nccl"), or "gloo", makes one of this site')
         if min_sites < 1:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
+        if not os.environ.get("BRAID_JOB"):
+            raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
         job = self._job = self._new_job(min_sites, options or {})
         _await_neighbours(job)
         self.site, self._iteration = job.site, 0
@@ -247,12 +250,7 @@ class Elastic:
             self._replica.begin()
             self._sync.riders[self] = self._ride
             attempt = self._attempt = Attempt(self)
-            try:
-                yield attempt
-            except GeneratorExit:
-                self._doubt_a_break(attempt)
-                raise
-            self._embargo.lift()
+            yield attempt
             if epochs.call is not call:
                 raise BraidError(f"the loop over {spelt(call)} goes on after a later call. {NUMBER}")
             if not attempt.ended:
@@ -260,7 +258,6 @@ class Elastic:
             self._check_last_attempt()
             if attempt._ends_the_epoch:
                 return
-            epochs.is_unproven &= not attempt.committed
         if self._after_epoch:
             end = int(min(epochs.passed_end(), self._iteration if self._loaded else self._sites_checkpoint))
             self._passed = PassedEpoch(self.site, end, self._iteration, lambda: self._iteration == iterations and self._is_unchanged())
@@ -275,8 +272,6 @@ class Elastic:
         """
         if self._passed:
             self._passed.is_known = True
-        elif self._attempt and self._attempt.ended:  # the script may have kept the generator
-            self._doubt_a_break(self._attempt)
         return self._passed is not None
 
     def finish(self) -> None:
@@ -330,13 +325,6 @@ class Elastic:
         reason, self._after_epoch = self._epochs.enter(self._iteration), None
         if any(self._site.exchange(bool(reason))):
             self._leave_if(reason or f"another of its ranks cannot tell the members' epoch: {_ONE_CHECKPOINT}")
-
-    def _doubt_a_break(self, attempt: Attempt) -> None:
-        """A script that is epochs behind leaves its loop at the first chance. Its next call is refused, but only after it has saved."""
-        if self._epochs.is_unproven and attempt is self._attempt and (attempt.ended or not self._epochs.has_tried) and not sys.is_finalizing():
-            left_with = self._state.digests()
-            self._embargo.lift()
-            self._embargo = Embargo(self._parts, lambda: self._leave_if(LACKS_CHECKPOINT * (self._state.digests() != left_with)))
 
     def _leave_if(self, reason: str) -> None:
         if reason:

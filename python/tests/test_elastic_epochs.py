@@ -314,7 +314,7 @@ def the_example(rank, saved):
     if rank.site in saved:
         elastic.iteration, trainer.schedule.last_epoch = 2 * STEPS, 2
     for epoch in range(min(elastic.iteration // STEPS, 3), 4):
-        for attempt in elastic.attempts((epoch + 1) * STEPS):
+        for attempt in elastic.attempts((epoch + 1) * STEPS, epoch=epoch):
             if rank.site == "north" and attempt.iteration == 13:
                 rank.stop_once("there-0")
             assert attempt.iteration // STEPS == epoch

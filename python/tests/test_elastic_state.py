@@ -180,7 +180,8 @@ def resuming_after_two_epochs(rank, skips, at="east"):
     if rank.site in (at, "east"):
         schedule.last_epoch, trainer.elastic.iteration = (2, 4) if rank.site == at else (1, 2)
     for epoch in range(trainer.elastic.iteration // 2 if skips else 0, 4):
-        trainer.train(2 * epoch + 2)
+        for attempt in trainer.elastic.attempts(2 * epoch + 2, epoch=epoch):
+            trainer.take(attempt)
         schedule.step()
     return schedule.last_epoch
 
@@ -392,7 +393,7 @@ def resuming(rank):
         model, optimizer, trainer.elastic.iteration = rank.wait("checkpoint")
         trainer.model.load_state_dict(model)
         trainer.optimizer.load_state_dict(optimizer)
-    for attempt in trainer.elastic.attempts(8):
+    for attempt in trainer.elastic.attempts(8, epoch=0):
         if trainer.take(attempt) and trainer.elastic.iteration == 3 and rank.site == "east":
             rank.note("checkpoint", (trainer.model.state_dict(), trainer.optimizer.state_dict(), trainer.elastic.iteration))
         if attempt.iteration == 5:

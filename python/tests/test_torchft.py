@@ -1,6 +1,14 @@
 """torchft commits a step unless errored() returns an exception, and expects none to be raised."""
 
+# ruff: noqa: F811 (the fixture is imported)
+
+from datetime import timedelta
 from types import SimpleNamespace
+
+import torch
+import torch.distributed as dist
+from conftest import PATIENT, SITES
+from sites import sites  # noqa: F401
 
 import braid
 from braid.torch.torchft import ProcessGroupBraid
@@ -26,3 +34,55 @@ def test_a_step_whose_group_was_aborted_has_not_committed():
     group = amid_a_step(lambda: None)
     group.abort()
     assert isinstance(group.errored(), braid.BraidError)
+
+
+def in_quorum(rank, number, group=None):
+    """Each replica has a default process group of its own, as under FSDP."""
+    group = group or ProcessGroupBraid(timedelta(seconds=PATIENT))
+    group.abort(errored=False)
+    group._pg = group._create_pg(dist.FileStore(str(rank.folder / f"quorum-{number}")), SITES.index(rank.site), len(SITES))
+    return group
+
+
+def summed(group, size=1):
+    tensor = torch.ones(size)
+    group.allreduce([tensor], dist.AllreduceOptions()).wait()
+    return tensor
+
+
+def fail_inside_an_optimizer(rank, group):
+    group.allreduce([torch.ones(1 + (rank.site == "north"))], dist.AllreduceOptions())
+    assert torch.optim.SGD([torch.zeros(1)]).step(group.errored)
+
+
+def updating_a_sum(rank):
+    group = in_quorum(rank, 0)
+    total = summed(group).add_(10)
+    fail_inside_an_optimizer(rank, group)
+    return total.item()
+
+
+def test_an_abort_takes_back_no_sum_that_was_waited_for(sites):
+    sites.launch(updating_a_sum)
+    assert sites.result() == 13
+
+
+def ending_with_a_sum(rank):
+    group = in_quorum(rank, 0)
+    return summed(group).item(), group.parent.sync.job.commits
+
+
+def test_a_last_sum_has_committed_once_it_has_been_waited_for(sites):
+    sites.launch(ending_with_a_sum)
+    assert sites.result() == (3, 1)
+
+
+def going_on(rank):
+    group = in_quorum(rank, 0)
+    fail_inside_an_optimizer(rank, group)
+    return summed(in_quorum(rank, 1, group)).item(), group.errored()
+
+
+def test_a_failure_does_not_outlast_its_quorum(sites):
+    sites.launch(going_on)
+    assert sites.result() == (3, None)

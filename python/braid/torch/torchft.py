@@ -12,14 +12,26 @@ import torch
 from torchft.process_group import ProcessGroupWrapper
 
 from ..errors import BraidError
+from ._compat.autograd import after_backward, in_backward
+from ._steps._tries import Script
+from ._steps.sync import Sync
 from .backend import BraidProcessGroup
+
+
+class _Quorum(BraidProcessGroup):
+    """It is no part of the replica's own world, so its loss must not reach the next quorum."""
+
+    def _join(self, purpose: str) -> Sync:
+        if not purpose:  # its first job
+            self._script, self._is_partial = Script(), False
+        return super()._join(purpose)
 
 
 class ProcessGroupBraid(ProcessGroupWrapper):
     """Joins a new job whenever torchft's quorum changes.
 
-    All the all-reduces of one of torchft's steps are one of Braid's. They travel together, and
-    commit when Manager.should_commit() asks for errored(), so every replica gets the same answer.
+    A backward pass's all-reduces are one of Braid's steps. Any other is final once it has been waited for.
+    Manager.should_commit() asks for errored(), which waits for them all to commit, so every replica gets the same answer.
     """
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
@@ -27,7 +39,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         self._uncommitted = False
 
     def _create_pg(self, store: Any, rank: int, world_size: int) -> BraidProcessGroup:
-        group = BraidProcessGroup.connect(store, rank, world_size, self._timeout)
+        group = _Quorum.connect(store, rank, world_size, self._timeout)
         group.sync.follows_backward = False  # torchft reports a failure itself, and backward() must not raise
         self._uncommitted = False
         return group
@@ -44,7 +56,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         return super().allreduce_coalesced(tensors, opts)
 
     def errored(self) -> Exception | None:
-        """Commit the all-reduces made since the last call, and return the reason if that fails."""
+        """Wait for the all-reduces made since the last call to commit, and return the reason if they do not."""
         uncommitted, self._uncommitted = self._uncommitted, False
         if not uncommitted:
             return None
@@ -62,5 +74,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         super().shutdown()
 
     def _begin(self) -> None:
-        self.parent.sync.begin()
-        self._uncommitted = True
+        sync, self._uncommitted = self.parent.sync, True
+        if in_backward():
+            sync.begin()
+            after_backward(lambda: sync.commit(async_op=True))

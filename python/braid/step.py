@@ -158,7 +158,7 @@ class Step:
     back as it was.
 
     In place of an array, each takes dicts, lists, tuples or JAX's pytrees of them, to any depth, and gives
-    NumPy's arrays in the same containers. If their keys or shapes differ between peers, the step aborts.
+    NumPy's arrays in the same containers. If keys, shapes or types differ between peers, the step aborts.
 
     As a context manager, a step commits on the way out, or aborts if the block raised.
     """
@@ -169,6 +169,7 @@ class Step:
         self._lock = threading.RLock()
         self._connection = job._connection
         self._handles: list[Handle] = []
+        self._undescribed: list[object] = []  # the lone arrays whose shapes or types the agent is not told: they share one set of MARKS
         self._verdict: Request | None = None
         self._error: BraidError | None = None
         self._voted = False
@@ -249,8 +250,11 @@ class Step:
             raise self._error or BraidError("the step is sealed: label it before that")
         self._label = text
 
+    @_atomic
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
+        if self._undescribed and not self.sealed:
+            self._mark(self._undescribed)
         self._ask(self.timeout)
 
     def request_abort(self, reason: str, timeout: float = math.inf) -> None:
@@ -312,11 +316,16 @@ class Step:
             _check_out(target, plans[path][0], leaves[path].dtype)
         parts = {path: self._operate(kind, leaves[path], shape, outs.get(path), **fields) for path, (shape, fields) in plans.items()}
         if "" in parts and ("dtype" in plans[""][1] or not np.isscalar(tree)):  # 0 and 0.0 have one size, and look alike
+            lone = leaves[""]
+            if lone.ndim > 1 or ("dtype" not in plans[""][1] and lone.dtype != np.uint8):
+                self._undescribed.append((len(self._handles), lone.shape or (1,), lone.dtype.name))
             return parts[""]
-        outline = repr([(path, leaf.shape, leaf.dtype.name) for path, leaf in leaves.items()])
-        for size in hashlib.sha256(outline.encode()).digest()[:MARKS]:
-            self.all_reduce(np.zeros(1 + size, np.uint8))
+        self._mark([(path, leaf.shape, leaf.dtype.name) for path, leaf in leaves.items()])
         return _Handles(self, parts, rebuild)
+
+    def _mark(self, outline: object) -> None:
+        for size in hashlib.sha256(repr(outline).encode()).digest()[:MARKS]:
+            self.all_reduce(np.zeros(1 + size, np.uint8))
 
     @_atomic
     def _operate(self, kind: str, array: Array, shape: tuple[int, ...], out: Array | None, **fields: Any) -> Handle:

@@ -29,7 +29,7 @@ We expected the first to win, since it throws no work away. It does so only just
 
 ## Smaller choices
 
-- **A site that replays does not train.** With inner steps in each replayed round it would never gain on the members. It sends zeros until it is a member, and each step also averages who has trained, so those dilute nothing.
+- **A site that replays does not train.** With inner steps in each replayed round it would never gain on the members. It [trains the first round that has not committed](bugs/returning-site-is-a-round-early.md). Each step also averages who has trained, so a site that has not dilutes nothing.
 - **The inner optimizer is not in the state.** It differs at every site. Only the schedule must agree, so that is stepped for the iterations that a site has missed.
 - **A retry sends the same weights,** from a copy. So an abort changes no result, and the tests hold it to the reference that has none.
 - **The checkpoint holds the site's own model too.** Otherwise a resumed run would lose what the fragments had not yet synced, or take a model that the script forgot to load for a huge step.

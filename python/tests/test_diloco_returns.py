@@ -18,7 +18,9 @@ import braid.torch
 ROUND, COUNT = 4, 80
 
 
-def adding(rank, leavers, min_sites, pause=0.0, options=None, delay=0, fragments=1, timeout_after_return=PATIENT, hides_schedule=False):
+def adding(
+    rank, leavers, min_sites, pause=0.0, options=None, delay=0, fragments=1, timeout_after_return=PATIENT, hides_schedule=False
+):
     """Each iteration adds 1 to every weight. The sites that stay take ``pause`` more over each round until the leavers are back."""
     model = torch.nn.ParameterList(torch.zeros(2) for _ in range(fragments))
     inner = torch.optim.SGD(model.parameters(), 1)
@@ -124,7 +126,10 @@ def with_keys_of_a_checkpoint(rank):
 def test_a_checkpoint_has_no_key_that_earlier_ones_lack(sites):
     """torch.distributed.checkpoint would refuse to load those."""
     sites.launch(with_keys_of_a_checkpoint)
-    assert sites.result() == (["common", "iteration", "model", "outer", "round"], ["iteration", "settings", "tensors", "unstepped"])
+    assert sites.result() == (
+        ["common", "iteration", "model", "outer", "round"],
+        ["iteration", "settings", "tensors", "unstepped"],
+    )
 
 
 def breaking(rank):

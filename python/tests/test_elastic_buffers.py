@@ -66,7 +66,10 @@ def under_diloco(rank, layer, differs=False):
     return model[0].weight.tolist()
 
 
-@pytest.mark.parametrize(("layer", "words"), [(Growing, "3.mean was"), (Lazy, "3.mean was"), (Sharded, "3.mean has changed"), (Extra, "of 3 has changed")])
+@pytest.mark.parametrize(
+    ("layer", "words"),
+    [(Growing, "3.mean was"), (Lazy, "3.mean was"), (Sharded, "3.mean has changed"), (Extra, "of 3 has changed")],
+)
 def test_diloco_refuses_what_would_end_different(sites, layer, words):
     sites.launch(under_diloco, layer=layer)
     assert failed(sites.ends(), "BraidError", words)

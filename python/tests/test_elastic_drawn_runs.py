@@ -50,7 +50,13 @@ def draw(seed):
     rng = random.Random(seed)
     is_diloco, hosts = rng.random() < 0.7, rng.choice([(0,), (0, 1), (0, 0)])
     newest = rng.randint(2, 3 * ROUND)
-    kinds = [[newest] * 2, [0, 0], [rng.randrange(1, newest)] * 2, [newest, rng.randrange(newest)], [rng.randrange(newest), newest]]
+    kinds = [
+        [newest] * 2,
+        [0, 0],
+        [rng.randrange(1, newest)] * 2,
+        [newest, rng.randrange(newest)],
+        [rng.randrange(newest), newest],
+    ]
     saved = {site: rng.choice(kinds)[: len(hosts)] for site in SITES} | {rng.choice(SITES): [newest] * len(hosts)}
     leavers, is_long = rng.sample(SITES, rng.randint(1, 2)), is_diloco and rng.random() < 0.3
     options = {"timeout": SLACK if is_long else PATIENT, "patience": 5} | rng.choice([{}, {"grace": SLACK}])
@@ -58,7 +64,9 @@ def draw(seed):
     fragments, delay = rng.randint(1, 2), rng.randint(0, ROUND)
     keep = 0.5 if delay == ROUND * fragments else rng.choice([0, 0.5])
     leave_at = rng.randrange(4 * ROUND, 6 * ROUND)
-    return Plan(is_diloco, hosts, fragments, delay, keep, options, saved, leavers, leave_at, min_sites, 1.25 * SLACK if is_long else 1.5)
+    return Plan(
+        is_diloco, hosts, fragments, delay, keep, options, saved, leavers, leave_at, min_sites, 1.25 * SLACK if is_long else 1.5
+    )
 
 
 class Life:
@@ -114,7 +122,9 @@ def under_diloco(rank, plan, number):
 
 def under_elastic(rank, plan, number):
     life = Life(rank, plan, number)
-    elastic = braid.torch.Elastic(plan.min_sites, plan.options, model=life.model, optimizer=life.optimizer, schedule=life.schedule)
+    elastic = braid.torch.Elastic(
+        plan.min_sites, plan.options, model=life.model, optimizer=life.optimizer, schedule=life.schedule
+    )
     life.load(life.model)
     elastic.iteration = life.schedule.last_epoch
     for attempt in elastic.attempts(COUNT if number else 4 * ROUND, epoch=0):
@@ -201,4 +211,6 @@ def test_a_drawn_run_matches_one_process(sites, seed):
         members = {iteration // ROUND - 1: seen for iteration, seen in members.items() if seen} | {ROUNDS - 1: last_members}
     assert all(healthy <= set(seen) for seen in members.values()), "a healthy site was left out"
     assert all(list(logs[site, 1]) == list(range(min(logs[site, 1]), COUNT)) for site in healthy)
-    assert weights == pytest.approx(diloco_alone(plan, members, logs) if plan.is_diloco else elastic_alone(plan, members), abs=1e-6)
+    assert weights == pytest.approx(
+        diloco_alone(plan, members, logs) if plan.is_diloco else elastic_alone(plan, members), abs=1e-6
+    )

@@ -21,4 +21,7 @@ def test_arrays_of_one_size_and_another_shape_or_type_abort_the_step(team, opera
     jobs = team.join()
     ends = together(lambda job: getattr(job, operation)(usual if job.rank else odd), jobs)
     assert all(isinstance(end, braid.AbortedError) and end.cause == "mismatch" for end in ends), ends
-    assert all((result == usual.flat[0] * (3 if operation == "all_reduce" else 1)).all() for result in each(lambda job: getattr(job, operation)(usual), jobs))
+    assert all(
+        (result == usual.flat[0] * (3 if operation == "all_reduce" else 1)).all()
+        for result in each(lambda job: getattr(job, operation)(usual), jobs)
+    )

@@ -169,12 +169,13 @@ class Exchange:
 
     @torch.no_grad()
     def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool) -> None:
-        """The step has committed. The model goes to the new common weights, but for a share of its own to ``keep`` if it has trained by now."""
+        """After the commit the model goes to the new common weights, but for a share of its own to ``keep``."""
         common, own = self._common, self._common.own()
         share = self._share.item()
         if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
             common.before_step(outer, make, self._sent)
-            for name, move in zip(self._sent, self._moves.div_(share or 1).split(_collectives.lengths(list(self._sent.values())))):
+            moves = self._moves.div_(share or 1).split(_collectives.lengths(list(self._sent.values())))
+            for name, move in zip(self._sent, moves):
                 common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
                 local(gradient).copy_(move.view(local(gradient).shape))
             outer.step()

@@ -60,12 +60,18 @@ class Fixed:
     def check(self) -> None:
         self.check_layout()
         if name := _first_difference(self.digests, self._read_digests()):
-            raise BraidError(f"{name} has changed, and DiLoCo cannot sync it, so the sites would end with different models: keep it in a plain buffer")
+            raise BraidError(
+                f"{name} has changed, and DiLoCo cannot sync it, so the sites would end with different models: "
+                "keep it in a plain buffer"
+            )
 
     def compare(self, digests: Mapping[str, int]) -> None:
         """With those of the site that a state has come from."""
         if name := _first_difference(self.digests, {**self.digests, **digests}):
-            raise BraidError(f"{name} is not the same as at the other sites, and DiLoCo cannot sync it: make it so, or keep it in a plain buffer")
+            raise BraidError(
+                f"{name} is not the same as at the other sites, and DiLoCo cannot sync it: "
+                "make it so, or keep it in a plain buffer"
+            )
 
     def _buffers(self) -> dict[str, torch.Tensor]:
         saved = set(map(id, self._model.state_dict(keep_vars=True).values()))

@@ -20,7 +20,11 @@ _SCHEDULED = "lr", "momentum", "betas"  # what schedulers set in an optimizer's 
 def _schedulers_of(model: torch.nn.Module) -> list[LRScheduler]:
     """Neither a model nor its optimizer refers to them, so only the garbage collector knows them."""
     parameters = set(map(id, model.parameters()))
-    found = [each for each in gc.get_objects() if issubclass(type(each), LRScheduler) and {"optimizer", "last_epoch"} <= vars(each).keys()]
+    found = [
+        each
+        for each in gc.get_objects()
+        if issubclass(type(each), LRScheduler) and {"optimizer", "last_epoch"} <= vars(each).keys()
+    ]
     return [each for each in found if any(id(p) in parameters for group in each.optimizer.param_groups for p in group["params"])]
 
 
@@ -85,8 +89,13 @@ class Progress:
 
     def _refuse_if_left_behind(self, scheduler: LRScheduler, steps_before: int) -> None:
         counts_iterations = not isinstance(scheduler, torch.optim.lr_scheduler.ReduceLROnPlateau)
-        if counts_iterations and steps_before + 1 == scheduler.last_epoch and scheduler.last_epoch not in (self.next - 1, self.next):
+        if (
+            counts_iterations
+            and steps_before + 1 == scheduler.last_epoch
+            and scheduler.last_epoch not in (self.next - 1, self.next)
+        ):
             raise BraidError(
-                f"this site has jumped to iteration {self.next - 1}, and its {type(scheduler).__name__} was at step {steps_before}, "
-                "so its rate is not the other sites': give DiLoCo that scheduler as schedule=, and launch this site again"
+                f"this site has jumped to iteration {self.next - 1}, and its {type(scheduler).__name__} was at step "
+                f"{steps_before}, so its rate is not the other sites': "
+                "give DiLoCo that scheduler as schedule=, and launch this site again"
             )

@@ -91,7 +91,7 @@ class Rounds(Elastic):
         return not self._lacks_seat
 
     def send(self, exchange: Exchange, round_time: float) -> Work:
-        """A site that has returned or resumed may have begun its round just now, so it is late only ``round_time`` after the timeout."""
+        """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         self._sync.begin()
         self._sync.start(*exchange.collectives())

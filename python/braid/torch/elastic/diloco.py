@@ -85,7 +85,7 @@ class DiLoCo:
         if not 0 <= keep < 1:
             raise ValueError(f"keep must be at least 0 and less than 1, not {keep}")
         if keep == 0 and self._delay == inner_steps:
-            raise ValueError(f"with keep=0, a delay of all {inner_steps} inner_steps would discard every iteration: give a shorter delay")
+            raise ValueError(f"with keep=0, a delay of all {inner_steps} inner_steps would discard every iteration: shorten it")
         if (options or {}).get("error_feedback"):
             raise ValueError("error_feedback would add one fragment's rounding to the next one's weights: leave it out")
         self._outer, self._make_outer = outer(list(common.weights.values())), outer

@@ -21,7 +21,7 @@ ROUND, COUNT = 4, 80
 def adding(
     rank, leavers, min_sites, pause=0.0, options=None, delay=0, fragments=1, timeout_after_return=PATIENT, hides_schedule=False
 ):
-    """Each iteration adds 1 to every weight. The sites that stay take ``pause`` more over each round until the leavers are back."""
+    """Each iteration adds 1 to every weight. Each round takes ``pause`` more until the leavers are back."""
     model = torch.nn.ParameterList(torch.zeros(2) for _ in range(fragments))
     inner = torch.optim.SGD(model.parameters(), 1)
     hidden = hides_schedule and torch.optim.lr_scheduler.ExponentialLR(inner, 0.9)

@@ -48,7 +48,7 @@ class Packed:
         yield self._head
         for tensor in self._plain.values():
             for piece in raw(tensor).split(_PIECE):
-                yield np.from_dlpack(piece.cpu())  # numpy() would fix the size of its storage for good
+                yield np.from_dlpack(piece.cpu()).view(np.uint8)  # numpy() would fix the size of its storage for good
 
     def whole(self) -> Bytes:
         data, start = np.empty(self.size, np.uint8), 0

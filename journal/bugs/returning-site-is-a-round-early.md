@@ -9,7 +9,8 @@
 **Fix.** A site enters a live step only after the same work as the members. It asks for its seat without opening a step (`Job.AskForSeat`), passes over the rounds that have committed, and trains the next.
 It may begin that up to a round late, so a sync's deadline is the timeout and one round. Members admit a site and share their state only between rounds, so it waits for both with no limit. `diloco.members` is renewed when it catches up.
 
-**Turned down, or guessed wrongly.** Opening the step before training would get the seat too, but any silence of 1.5 s in the whole round would then cost a member its own. Entering with no input once the members are in the step races with an abort, after which the site is early again.
+**Turned down, or guessed wrongly.** The first fix failed 2 of 60 drawn runs. A round commits while the members still train its `delay`, so a site that replays it is ahead by that much, as any faster site comes to be. With a grace, a step is now sealed only after the delay, which costs a commit's latency in each round. And a site that has timed no iteration allows each the timeout.
+Opening the step before training would get the seat too, but any silence of 1.5 s in the whole round would then cost a member its own. Entering with no input once the members are in the step races with an abort, after which the site is early again.
 
 **Cost.** The members wait, once, for as long as the site began its round after them. A site that hangs costs a round more. A site that is cut off for good while it catches up, or whose launch nobody joins, waits and does not raise.
 An older agent ignores the request, and the site is then seated a round later.

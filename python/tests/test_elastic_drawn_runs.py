@@ -23,12 +23,13 @@ import braid.torch
 ROUND, ROUNDS = 3, 24  # under Elastic each iteration is a step
 COUNT = ROUND * ROUNDS
 SLACK = 8  # seconds: a short timeout or grace, which no healthy site may miss
+AHEAD_BY_THE_DELAY = 156, 159  # seeds in which two sites replay a round that the third is still training in
 BASE_RATE, DECAY = 0.02, 0.98
 
 
 def pytest_generate_tests(metafunc):
     first, count = metafunc.config.getoption("first"), metafunc.config.getoption("loops") // 10
-    metafunc.parametrize("seed", range(first, first + count))
+    metafunc.parametrize("seed", sorted({*range(first, first + count), *AHEAD_BY_THE_DELAY}))
 
 
 @dataclass

@@ -6,6 +6,7 @@ import copy
 import gc
 import time
 import warnings
+from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
@@ -34,14 +35,15 @@ class Progress:
     Attributes:
         next: The first iteration that this site has neither begun nor missed.
         has_trained: Whether its model has had an iteration since it was last the common one.
-        pace: The seconds that an iteration has taken on average, or None before the first.
+        pace: The seconds that the last ``interval`` iterations took on average, or None before the first.
     """
 
-    def __init__(self, model: torch.nn.Module, schedule: LRScheduler | None) -> None:
+    def __init__(self, model: torch.nn.Module, schedule: LRScheduler | None, interval: int) -> None:
         self.next, self.has_trained = 0, False
         self.pace: float | None = None
         self._model, self._schedule = model, schedule
-        self._count, self._seconds, self._has_jumped = 0, 0.0, False
+        self._seconds: deque[float] = deque(maxlen=interval)
+        self._has_jumped = False
         self._saved: dict[int, tuple[dict[str, Any], list[dict[str, Any]]]] = {}  # the schedule and its rates, by iteration
         if schedule is not None and getattr(schedule, "last_epoch", None) == 0:  # and not loaded from a checkpoint already
             self.save_schedule()
@@ -58,8 +60,8 @@ class Progress:
             steps, began = [each.last_epoch for each in unknown], time.monotonic()
             self.next, self.has_trained, self._has_jumped = self.next + 1, True, False
             yield self.next - 1
-            self._count, self._seconds = self._count + 1, self._seconds + time.monotonic() - began
-            self.pace = self._seconds / self._count
+            self._seconds.append(time.monotonic() - began)
+            self.pace = sum(self._seconds) / len(self._seconds)
             for scheduler, before in zip(unknown, steps):
                 self._refuse_if_left_behind(scheduler, before)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import math
 from collections.abc import Mapping
-from typing import Any, cast
+from typing import Any
 
 from ..._arrays import Bytes
 from ...job import Job
@@ -90,10 +90,15 @@ class Rounds(Elastic):
         self._lacks_seat = self._lacks_seat and self.at_any_rank(not self._job._take_seat())
         return not self._lacks_seat
 
-    def send(self, exchange: Exchange, round_time: float) -> Work:
+    def send(self, exchange: Exchange, round_time: float) -> None:
         """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         self._sync.begin()
         self._sync.start(*exchange.collectives())
         self._send_checks()
-        return cast(Work, self._sync.commit(async_op=True))
+        # A sealed step starts the grace. A site may be the whole delay ahead of others, so with a grace it seals only to wait.
+        if not self._job._spec["grace_ms"]:
+            self._sync.commit(async_op=True)
+
+    def await_commit(self) -> None:
+        self._sync.commit()

@@ -74,7 +74,7 @@ class DiLoCo:
         schedule: torch.optim.lr_scheduler.LRScheduler | None = None,
         options: Mapping[str, Any] | None = None,
     ) -> None:
-        self._inner_steps, self._keep, self._progress = operator.index(inner_steps), keep, Progress(model, schedule)
+        self._inner_steps, self._keep = operator.index(inner_steps), keep
         self._common = common = Common(model, self._inner_steps, operator.index(fragments))
         interval = inner_steps // fragments
         self._delay = min(_DELAY, interval) if delay is None else operator.index(delay)
@@ -88,6 +88,7 @@ class DiLoCo:
             raise ValueError(f"with keep=0, a delay of all {inner_steps} inner_steps would discard every iteration: shorten it")
         if (options or {}).get("error_feedback"):
             raise ValueError("error_feedback would add one fragment's rounding to the next one's weights: leave it out")
+        self._progress = Progress(model, schedule, interval)
         self._outer, self._make_outer = outer(list(common.weights.values())), outer
         for weight in common.weights.values():
             weight.grad = torch.zeros_like(weight)
@@ -168,11 +169,11 @@ class DiLoCo:
                 yield from progress.train_to(end if number == last else end - self._delay)
             names = list(common.weights) if number == last else fragments[number % len(fragments)]
             exchange = exchange or Exchange(common, names, progress.has_trained)
-            commit = rounds.send(exchange, self._round_time())
+            rounds.send(exchange, self._round_time())
             if trains:
                 yield from progress.train_to(end)
             with attempt:
-                commit.wait()
+                rounds.await_commit()
             if attempt.committed:
                 exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained)
                 common.iteration, rounds.members, exchange = end, attempt.members, None
@@ -184,8 +185,8 @@ class DiLoCo:
         self._common.was_replaced = self._progress.has_trained = False
 
     def _round_time(self) -> float:
-        """A site that resumes at a round's end has timed no iteration, and allows each the timeout."""
-        pace = self._progress.pace or self._rounds.timeout * self._is_resumed
+        """A site that has returned or resumed may have timed no iteration yet, and then allows each the timeout."""
+        pace = self._progress.pace or self._rounds.timeout * (self._is_resumed or self._rounds.number > 0)
         return pace * self._inner_steps / len(self._common.fragments)
 
     def _warn(self, what: str) -> None:

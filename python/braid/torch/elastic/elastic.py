@@ -14,6 +14,7 @@ import dis
 import functools
 import inspect
 import math
+import os
 import secrets
 import sys
 import threading
@@ -37,7 +38,7 @@ from .._models._guard import Guard, digest
 from .._steps import _pipeline
 from .._steps.sync import Sync
 from ..backend import BraidProcessGroup
-from ._epochs import LACKS_CHECKPOINT, NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
+from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
 from ._packed import Packed
 from ._passed import Embargo, PassedEpoch
 from ._replica import Replica
@@ -51,6 +52,8 @@ _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for 
 _PAUSE = 0.25  # seconds between steps that only wait for a site
 _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
 _MOST_SITES = 32
+_NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
+_WORST = (2 * _NO_CHECKPOINT - 1) * _MOST_SITES  # see Elastic._best
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
 _UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
 _ONE_CHECKPOINT = "launch it with one script, and with one checkpoint at all its hosts or at none"
@@ -165,7 +168,9 @@ class Elastic:
             raise ValueError('a "braid" world needs all its sites: init_process_group("nccl"), or "gloo", makes one of this site')
         if min_sites < 1:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
-        job = self._job = _join(min_sites, options or {})
+        if not os.environ.get("BRAID_JOB"):
+            raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
+        job = self._job = self._new_job(min_sites, options or {})
         _await_neighbours(job)
         self.site, self._iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
@@ -175,7 +180,8 @@ class Elastic:
         self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
-        self._best = -_MOST_SITES  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
+        self._has_checkpoint = False
+        self._best = _WORST  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
         self._called_at = 0  # the iteration with which the script called attempts()
         self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
@@ -201,6 +207,9 @@ class Elastic:
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
 
+    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
+        return _join(min_sites, options)
+
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
         return Replica([part for part in state.values() if isinstance(part, torch.nn.Module)], self._sync, self.rank)
 
@@ -214,7 +223,7 @@ class Elastic:
 
     @iteration.setter
     def iteration(self, iteration: int) -> None:
-        self._iteration = iteration
+        self._iteration, self._has_checkpoint = iteration, True
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -241,12 +250,7 @@ class Elastic:
             self._replica.begin()
             self._sync.riders[self] = self._ride
             attempt = self._attempt = Attempt(self)
-            try:
-                yield attempt
-            except GeneratorExit:
-                self._doubt_a_break(attempt)
-                raise
-            self._embargo.lift()
+            yield attempt
             if epochs.call is not call:
                 raise BraidError(f"the loop over {spelt(call)} goes on after a later call. {NUMBER}")
             if not attempt.ended:
@@ -254,7 +258,6 @@ class Elastic:
             self._check_last_attempt()
             if attempt._ends_the_epoch:
                 return
-            epochs.is_unproven &= not attempt.committed
         if self._after_epoch:
             end = int(min(epochs.passed_end(), self._iteration if self._loaded else self._sites_checkpoint))
             self._passed = PassedEpoch(self.site, end, self._iteration, lambda: self._iteration == iterations and self._is_unchanged())
@@ -269,8 +272,6 @@ class Elastic:
         """
         if self._passed:
             self._passed.is_known = True
-        elif self._attempt and self._attempt.ended:  # the script may have kept the generator
-            self._doubt_a_break(self._attempt)
         return self._passed is not None
 
     def finish(self) -> None:
@@ -324,13 +325,6 @@ class Elastic:
         reason, self._after_epoch = self._epochs.enter(self._iteration), None
         if any(self._site.exchange(bool(reason))):
             self._leave_if(reason or f"another of its ranks cannot tell the members' epoch: {_ONE_CHECKPOINT}")
-
-    def _doubt_a_break(self, attempt: Attempt) -> None:
-        """A script that is epochs behind leaves its loop at the first chance. Its next call is refused, but only after it has saved."""
-        if self._epochs.is_unproven and attempt is self._attempt and (attempt.ended or not self._epochs.has_tried) and not sys.is_finalizing():
-            left_with = self._state.digests()
-            self._embargo.lift()
-            self._embargo = Embargo(self._parts, lambda: self._leave_if(LACKS_CHECKPOINT * (self._state.digests() != left_with)))
 
     def _leave_if(self, reason: str) -> None:
         if reason:
@@ -413,7 +407,7 @@ class Elastic:
         job._join_anew()
         _await_neighbours(job)
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
-        self._best = -_MOST_SITES
+        self._best = _WORST
 
     # Attempts.
 
@@ -541,9 +535,12 @@ class Elastic:
                 return
             self._start(iterations)
 
+    def _fetch_state(self) -> Bytes:
+        return self._job.catch_up()
+
     def _catch_up(self) -> None:
         job = self._job
-        part = job.catch_up()
+        part = self._fetch_state()
         self._behind = len(self._site.exchange(job.commits)) > 1
         if self._behind:
             return
@@ -561,11 +558,11 @@ class Elastic:
         """
         job, source, part = self._job, self._first, np.empty(0, np.uint8)
         if not self._loaded:
-            checkpoints = self._site.exchange(self._epochs.began)
-            self._iteration = max(checkpoints)
+            checkpoints = self._site.exchange(self._epochs.began if self._has_checkpoint else _NO_CHECKPOINT)
+            self._iteration = max(0, *checkpoints)
             self._epochs.start(self._iteration)
             self._closed_at = self._iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._best = max(self._best, (2 * self._iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
+            self._best = max(self._best, (2 * max(checkpoints) + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
                 step.broadcast(np.zeros(1), self._root(source))

@@ -98,7 +98,7 @@ func (g *gathering) note(id uint64) {
 
 // draft returns a view as relays are to keep it, but for its number and panel.
 func (g *gathering) draft(v view, l ledger) panel.View {
-	draft := panel.View{Firsts: g.informants(), State: wire.Append(nil, wire.Newest, stored{v, l})}
+	draft := panel.View{Firsts: g.informants(), State: wire.Append(nil, wire.Oldest, stored{v, l})} // founders hash it
 	for i, e := range v.entries {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: g.cfg.Hosts[i][0], ID: e.process}, Roster: mix(e.delegate, e.roster)})
 	}

@@ -112,7 +112,7 @@ func (d *delegate) stuck(a *assembly) bool {
 
 // draft returns the view that begins with this record as relays are to keep it, but for its number and panel.
 func (r *record) draft() panel.View {
-	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Newest, *r)}
+	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Oldest, *r)} // founders hash it
 	for _, s := range r.seats {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: s.Hosts[0], ID: s.process}, Roster: s.id})
 	}

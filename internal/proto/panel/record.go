@@ -61,6 +61,8 @@ type View struct {
 	Seats  []Seat      `most:"32"`
 	Panels []Panel     `most:"2"` // those that are required, the older first
 	State  []byte      // the hosts' own: relays never read it
+	// Revision is that of a cluster file which lists every seat and voter; zero if that is not known.
+	Revision uint32 `since:"3"`
 }
 
 // Stamp orders all that is stored of one run: by view, then by move, and then by the older panel's dropping.

@@ -16,7 +16,7 @@ type Protocol uint8
 // whose jobs agreed on their members without the relays' disks.
 const (
 	Oldest Protocol = 2
-	Newest Protocol = 2
+	Newest Protocol = 3
 )
 
 // Agree returns the protocol in force with a node that speaks the given ones, if there is any.

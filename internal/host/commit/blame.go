@@ -27,6 +27,9 @@ var suspicion = [...]int{absent: 4, unopened: 3, working: 2, waiting: 1, finishe
 // Valid implements wire.Limited.
 func (s stage) Valid() bool { return s <= waiting }
 
+// begun reports whether every host of the site is known to be in the step.
+func (s stage) begun() bool { return s != unopened && s != absent }
+
 func (s stage) fault(h mesh.Host) Fault {
 	switch s {
 	case absent:

@@ -15,7 +15,9 @@ type delegate struct {
 	site        news      // what it tells the other sites
 	openedAt    time.Time // when any member was first known to have opened this round's step
 	acceptor    acceptor[ruling]
-	voted       bool // the site has, whatever it says now
+	voted       bool         // the site has, whatever it says now
+	begun       mesh.SiteSet // the members at which every host is known to have begun the step
+	checking    bool         // it has asked its relays whether the run still has its name
 	sealedAt    time.Time
 	reseatingAt time.Time // since when it has wanted to change the seats
 	proposer    proposer
@@ -48,6 +50,7 @@ type delegate struct {
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	d.acceptor, d.proposer, d.voted, d.summingAt = acceptor[ruling]{}, proposer{}, false, time.Time{}
+	d.begun, d.checking = 0, false
 	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
@@ -78,7 +81,6 @@ func (d *delegate) work() bool {
 	if seated {
 		if d.openedAt.IsZero() && a.opened() {
 			d.openedAt = a.now
-			v.keeper.Open(a.now)
 		}
 		d.noteSilence(a)
 		d.considerTrial(a)
@@ -229,13 +231,24 @@ func (d *delegate) sumUpMember() {
 		}
 	}
 	v := &d.host.views
-	d.voted = d.voted || (sum.voted && !v.sealed && !d.openedAt.IsZero() && v.keeper.Passed() && !d.assembly().mostHaveGone())
+	if sum.voted && !d.checking && d.othersHaveBegun() {
+		d.checking = true
+		v.keeper.Open(d.host.post.now)
+	}
+	d.voted = d.voted || (sum.voted && !v.sealed && d.checking && v.keeper.Passed() && !d.assembly().mostHaveGone())
 	d.site.hasVoted, sum.voted, sum.waiting = d.voted, sum.voted && d.voted, false // the stage tells of that
 	if !sum.voted {
 		sum.digest, sum.labels = Digest{}, Labels{} // or each host's vote would be news for every site
 	}
 	d.site.stepState, d.site.acceptor = sum, d.acceptor
 	d.site.stage, _ = d.straggler()
+}
+
+// othersHaveBegun reports whether every host of the other members is known to be in this round's step.
+func (d *delegate) othersHaveBegun() bool {
+	a := d.assembly()
+	d.begun |= a.where(func(m attendee) bool { return m.hasVoted || m.stage.begun() })
+	return d.begun.With(a.self) == a.all
 }
 
 // noteSilence finds the hosts and members that have used up this delegate's patience.

@@ -328,12 +328,12 @@ func (m *Member) lead() bool {
 // decide does a delegate's work on the open step, and reports whether that has ended.
 func (m *Member) decide() bool {
 	r, v := &m.round, &m.views
-	if !r.checking && !r.openedAt.IsZero() {
+	if !r.checking && r.readyToCheck() {
 		r.checking = true
 		v.keeper.Open(m.now)
 	}
 	r.unchecked = v.checkWait(&m.cfg)
-	r.tally(!v.sealed && v.keeper.Passed() && !m.quorumLost(m.gone(m.view))) // then only a vote that is held back can save the job
+	r.tally(!v.sealed && r.checking && v.keeper.Passed() && !m.quorumLost(m.gone(m.view))) // then only a vote that is held back can save the job
 	if f := r.refusal(len(v.proposer.Stalled()) > 0); f.exists() && !r.refused.exists() {
 		m.refuse(f)
 		r.tally(false)

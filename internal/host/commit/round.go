@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -25,13 +26,14 @@ type round struct {
 	refused  Fault     // see refusal.go
 
 	// A delegate's.
-	hosts     []part    // as locals
-	parts     []part    // as remotes, with this site's filled in
-	overdue   Fault     // who was to blame when a host of this site expired
-	brokenAt  time.Time // when a restart was noticed
-	settledAt time.Time // when the seals first allowed a settlement
-	checking  bool      // it has asked its relays whether the run still has its name
-	unchecked Fault     // why that has yet to pass, if it is slow
+	hosts     []part       // as locals
+	parts     []part       // as remotes, with this site's filled in
+	overdue   Fault        // who was to blame when a host of this site expired
+	brokenAt  time.Time    // when a restart was noticed
+	settledAt time.Time    // when the seals first allowed a settlement
+	begun     mesh.SiteSet // the positions at which every host is known to have begun the step
+	checking  bool         // it has asked its relays whether the run still has its name
+	unchecked Fault        // why that has yet to pass, if it is slow
 	proposer
 }
 
@@ -71,6 +73,16 @@ func (r *round) record(p *peer, msg *message) {
 	if msg.opened {
 		r.noteOpen(r.now)
 	}
+}
+
+// readyToCheck reports whether this site's hosts have voted, and every other host has begun the step.
+func (r *round) readyToCheck() bool {
+	for i, s := range r.parts {
+		if i == r.site || s.voted || s.stage.begun() {
+			r.begun = r.begun.With(mesh.Site(i))
+		}
+	}
+	return r.begun.Len() == len(r.parts) && r.own.voted && !slices.ContainsFunc(r.hosts, func(h part) bool { return !h.voted })
 }
 
 // tally sums up this site's hosts, and casts its vote if it may.

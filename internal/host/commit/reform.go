@@ -24,9 +24,9 @@ func (r *reformer) reform(past *memory) bool {
 	v := &m.views
 	if m.site == 0 && m.inView() && !v.sealed {
 		v.move(m.now, r.seatedNews)
-		if v.wiped() {
-			m.failure = lost
-		}
+	}
+	if v.wiped() {
+		m.failure = lost
 	}
 	w := r.wish(past)
 	if w == stay && !v.sealing {

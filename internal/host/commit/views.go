@@ -68,6 +68,7 @@ type views struct {
 	viewNews
 	present  panel.View
 	site     mesh.Site
+	cluster  Cluster
 	wished   wish
 	keeper   *naming.Keeper
 	proposer *succession.Proposer
@@ -93,10 +94,9 @@ func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
 		// A delegate that has yet to join may come back to a run, and must not use a ballot twice.
 		cfg.runs++
 		asking := func(role uint64) succession.Config {
-			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask,
-				Listed: func(v panel.Voter) bool { return !cfg.removed(v) }}
+			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask}
 		}
-		*v = views{site: cfg.Self.Site, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
+		*v = views{site: cfg.Self.Site, cluster: cfg.Cluster, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
 			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
 	}
 	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced}
@@ -170,7 +170,9 @@ func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews)
 	for _, site := range sites.Sites() {
 		voters := v.listed(site)
 		if n := newsOf(site); n != nil && n.run == v.run && len(n.voters) > 0 {
-			voters = n.voters
+			if known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted); len(known) > 0 {
+				voters = known
+			}
 		}
 		if len(voters) == 0 || slices.ContainsFunc(voters, func(v panel.Voter) bool { return v.Site != site }) {
 			return nil
@@ -178,6 +180,11 @@ func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews)
 		all = append(all, voters...)
 	}
 	return all
+}
+
+// unlisted reports whether this host's cluster file lacks a relay, so that it cannot be asked to vote.
+func (v *views) unlisted(voter panel.Voter) bool {
+	return !slices.Contains(v.cluster.RelaysOf(voter.Site), voter.Relay)
 }
 
 // move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
@@ -195,11 +202,18 @@ func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
 	if required && (stale || len(v.mover.Awaited()) > 0) {
 		wanted = v.liveVoters(v.present.Sites(), newsOf)
 	}
-	v.require(v.mover.Advance(now, v.present, wanted, required, v.keeper.Vouched() || slices.ContainsFunc(wanted, v.keeper.Unbroken)))
+	v.require(v.mover.Advance(now, v.dated(v.present), wanted, required, v.keeper.Vouched()))
+}
+
+// dated returns a view that is about to get voters or seats from this host's cluster file.
+func (v *views) dated(view panel.View) panel.View {
+	own, _ := v.cluster.Revisions()
+	view.Revision = max(v.present.Revision, own)
+	return view
 }
 
 // wiped reports whether no relay is left that could say whether a job on one site has been replaced.
-func (v *views) wiped() bool { return v.mover.Wiped() && !v.keeper.MayBeVouched() }
+func (v *views) wiped() bool { return v.keeper.Lost() }
 
 // wish is how far a delegate would go towards the next view.
 type wish uint8
@@ -226,13 +240,13 @@ func (v *views) pursue(now time.Time, w wish, turn int) {
 	}
 }
 
-// successor returns the view after this one, unless some site has yet to name its voters.
+// successor returns the view after this one, unless some site has yet to name its voters, or too few relays know of this one.
 func (v *views) successor(draft panel.View, newsOf func(mesh.Site) *viewNews) (panel.View, bool) {
 	draft.Number = v.present.Number + 1
 	if voters := v.liveVoters(draft.Sites(), newsOf); voters != nil {
 		draft.Panels = []panel.Panel{{Voters: voters}}
 	}
-	return draft, possibleView(&draft)
+	return v.dated(draft), possibleView(&draft) && !v.keeper.SuccessorWait(v.present).Exists()
 }
 
 // deadline returns the earlier of limit and the time when something is next due.
@@ -253,12 +267,8 @@ func (v *views) changeWait(cfg *Config) Fault {
 	if v.wished != change {
 		return Fault{}
 	}
-	return cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks")
-}
-
-// removed reports whether a relay has left the cluster file. A whole site may just be missing from an old one.
-func (c *Config) removed(v panel.Voter) bool {
-	return int(v.Site) < len(c.Cluster.Hosts()) && !slices.Contains(c.Cluster.RelaysOf(v.Site), v.Relay)
+	return cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks").
+		or(cfg.faultOf(v.keeper.SuccessorWait(v.present)))
 }
 
 // checkWait returns why the site cannot vote, though its hosts have.
@@ -267,7 +277,7 @@ func (v *views) checkWait(cfg *Config) Fault {
 		return Fault{}
 	}
 	var f Fault
-	if !v.mover.Wiped() { // or else only other sites can help
+	if !v.mover.Unvouched() { // or else the keeper knows who can help
 		f = cfg.awaiting(v.mover.Awaited(), "a relay that has restarted counts again once these have stored the job")
 	}
 	return f.or(cfg.faultOf(v.keeper.Wait()))
@@ -277,12 +287,8 @@ func (c *Config) faultOf(w naming.Wait) Fault {
 	if !w.Exists() {
 		return Fault{}
 	}
-	var relays []panel.Voter
-	for _, id := range w.Relays {
-		relays = append(relays, panel.Voter{Site: w.Site, Relay: id})
-	}
-	if len(relays) > 0 {
-		return c.awaiting(relays, w.For)
+	if len(w.Relays) > 0 {
+		return c.awaiting(w.Relays, w.For)
 	}
 	return Fault{w.Site, Silent, clip(w.For)}
 }
@@ -295,11 +301,19 @@ func (c *Config) awaiting(voters []panel.Voter, text string) Fault {
 	separator := ": "
 	for _, v := range voters {
 		text, separator = fmt.Sprintf("%s%srelay %d of %s", text, separator, v.Relay, c.Cluster.SiteName(v.Site)), ", "
-		if c.removed(v) {
+		if naming.RelayRemoved(c.Cluster, panel.View{}, v) {
 			text += " (put it back in the cluster file)"
 		} else if v.Copy == 0 && v.Life != 0 {
 			text += " (its disk has failed)"
 		}
 	}
-	return Fault{voters[0].Site, Silent, clip(text)}
+	return Fault{c.blamed(voters[0].Site), Silent, clip(text)}
+}
+
+// blamed returns the site to name for a wait at one. A fixed job's hosts take no message that names a site outside it.
+func (c *Config) blamed(site mesh.Site) mesh.Site {
+	if c.elastic || slices.ContainsFunc(c.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == site }) {
+		return site
+	}
+	return c.Self.Site
 }

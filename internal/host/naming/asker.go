@@ -27,6 +27,8 @@ type Cluster interface {
 	RelaysOf(mesh.Site) []uint8
 	// RelaysUp lists those that are said to be alive, or none if that is not known.
 	RelaysUp(mesh.Site) []uint8
+	// Revisions returns that of this host's cluster file, and the newest that any node is known to have.
+	Revisions() (own, newest uint32)
 }
 
 func (c *Config) site() mesh.Site { return c.Self.Host.Site }
@@ -37,7 +39,10 @@ func (c *Config) everySite() mesh.SiteSet { return 1<<len(c.Cluster.Hosts()) - 1
 func (c *Config) keepers(v panel.View, elastic bool) mesh.SiteSet {
 	sites := v.Sites().With(c.site())
 	if elastic || len(v.Seats) == 1 {
-		sites |= c.everySite()
+		return sites | c.everySite()
+	}
+	for _, site := range v.Sites().Sites() {
+		sites |= sitesOf(c.registrars(site))
 	}
 	return sites
 }
@@ -45,8 +50,8 @@ func (c *Config) keepers(v panel.View, elastic bool) mesh.SiteSet {
 // Wait says what something is waiting for. The zero value is nothing.
 type Wait struct {
 	Site   mesh.Site
-	For    string  // follows the site's name in an error
-	Relays []uint8 // of that site, if it is for relays
+	For    string        // follows the site's name in an error
+	Relays []panel.Voter // if it is for relays; the first is of that site
 }
 
 // Exists reports whether it is waiting.
@@ -59,8 +64,12 @@ func (w Wait) or(other Wait) Wait {
 	return other
 }
 
-func awaitRelays(site mesh.Site, purpose string, relays []uint8) Wait {
-	return Wait{site, "more relays must answer before " + purpose, relays}
+// awaitRelays returns no wait if there are none.
+func awaitRelays(purpose string, relays []relay) (w Wait) {
+	for _, r := range relays {
+		w = Wait{relays[0].site, "more relays must answer before " + purpose, append(w.Relays, panel.Voter{Site: r.site, Relay: r.id})}
+	}
+	return w
 }
 
 const (
@@ -123,33 +132,38 @@ type relay struct {
 
 func relayOf(v panel.Voter) relay { return relay{v.Site, v.Relay} }
 
-// attendance has the relays that have answered, with the asker's elapsed time when each first did.
-type attendance map[relay]time.Duration
+// attendance has the relays that have answered.
+type attendance map[relay]firstAnswer
+
+type firstAnswer struct {
+	at   time.Duration // by asker.elapsed
+	life uint64
+}
+
+func (t attendance) has(r relay) bool { return t[r].life != 0 }
+
+// restarted reports whether a voter has answered in another life than a panel lists.
+func (t attendance) restarted(v panel.Voter) bool {
+	return t.has(relayOf(v)) && t[relayOf(v)].life != v.Life
+}
 
 func (t attendance) note(a *asker, v panel.Voter) {
-	if _, ok := t[relayOf(v)]; !ok {
-		t[relayOf(v)] = a.elapsed
+	if !t.has(relayOf(v)) {
+		t[relayOf(v)] = firstAnswer{a.elapsed, v.Life}
 	}
 }
 
-// absent returns those of a site's relays that have not answered.
-func (t attendance) absent(a *asker, site mesh.Site) []uint8 {
-	return slices.DeleteFunc(slices.Clone(a.cfg.Cluster.RelaysOf(site)), func(id uint8) bool {
-		_, ok := t[relay{site, id}]
-		return ok
-	})
-}
-
-// awaited returns those of them that are worth waiting for: all until one has answered, and then, for a while, those that are up.
-func (t attendance) awaited(a *asker, site mesh.Site) []uint8 {
-	absent, up, some := t.absent(a, site), a.cfg.Cluster.RelaysUp(site), false
-	for r, at := range t {
-		if r.site == site && a.elapsed-at >= patience {
+// awaited returns those of a site's relays that are worth waiting for: all until one has answered, and then, for a while,
+// those that are up. That finds more voters, and more news. It is never what makes answers enough.
+func (t attendance) awaited(a *asker, site mesh.Site) []relay {
+	up, some := a.cfg.Cluster.RelaysUp(site), false
+	for r, first := range t {
+		if r.site == site && a.elapsed-first.at >= patience {
 			return nil
 		}
 		some = some || r.site == site
 	}
-	return slices.DeleteFunc(absent, func(id uint8) bool { return some && len(up) > 0 && !slices.Contains(up, id) })
+	return without(a.cfg.relaysOf(mesh.SetOf(site)), func(r relay) bool { return t.has(r) || (some && len(up) > 0 && !slices.Contains(up, r.id)) })
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -10,13 +10,14 @@ import (
 )
 
 // ending stops an earlier run, by fencing it at every relay in reach. For the latest view that any has
-// stored, and each successor of it that any has accepted, two things must hold:
+// stored, and each successor of it that any has accepted, three things must hold (quorum.go):
 //
+//   - it has no panel that has gone on unknown to the founders;
 //   - it gets no other successor, since half of each of its panels is fenced; and
 //   - it commits no new step, since one of its processes has quit, or every relay of two of its sites is fenced.
 //
 // Over half of a panel would not do alone: a step needs only one relay at each site. Nor would one whole site, since that one
-// relay may lose its disk. A run on one site has half of some other's relays in place of the second (vouch.go).
+// relay may lose its disk. A run on one site has other sites' relays in place of the second (vouch.go).
 type ending struct {
 	asker
 	record     panel.Record // with the latest stored view
@@ -134,8 +135,9 @@ const toEnd = "an earlier run of this name is ended; start them, mend their disk
 func (e *ending) lack(v panel.View) (wait Wait) {
 	staying := slices.DeleteFunc(slices.Clone(v.Seats), func(s panel.Seat) bool { return slices.Contains(e.record.Gone, s.Delegate) })
 	quit := len(staying) < len(v.Seats)
+	wait = e.cfg.lackOfFile(v).or(awaitRelays(toEnd, e.cfg.lackOfLatest(v, e.record.Elastic, e.heard)))
 	for _, p := range v.Panels {
-		wait = wait.or(e.lackOfPanel(p, len(staying) == 0, e.record.Elastic && len(staying) > 0))
+		wait = wait.or(awaitRelays(toEnd, e.lackOfPanel(p, len(staying) == 0)))
 	}
 	if !quit {
 		wait = wait.or(e.lackOfMoment(v))
@@ -144,44 +146,19 @@ func (e *ending) lack(v panel.View) (wait Wait) {
 	for _, site := range v.Sites().With(e.cfg.site()).Sites() {
 		awaited := e.heard.awaited(&e.asker, site)
 		silent := site != e.cfg.site() && len(awaited) == len(e.cfg.Cluster.RelaysOf(site)) && e.elapsed >= patience
-		if len(awaited) > 0 && !silent {
-			wait = wait.or(awaitRelays(site, toEnd, awaited))
+		if !silent {
+			wait = wait.or(awaitRelays(toEnd, awaited))
 		}
 	}
 	return wait
 }
 
-// lackOfPanel wants half of its weight, with the listed copies, or else every voter. One that has left the cluster file is excused.
-// A fence that is only in memory will do if every delegate has quit. What is left of an elastic run
-// could choose a successor with the other half and an empty disk, so while it is alive some voter of that half must be heard too.
-func (e *ending) lackOfPanel(p panel.Panel, deserted, alive bool) Wait {
-	var missing []panel.Voter
-	balance, beyond := 0, false
-	for _, v := range p.Voters {
-		copies := e.saved[relayOf(v)]
-		_, heard := e.heard[relayOf(v)]
-		switch {
-		case slices.Contains(copies, v.Copy):
-			balance += p.Weight(v)
-		case slices.Contains(e.cfg.Cluster.RelaysOf(v.Site), v.Relay):
-			balance, beyond = balance-p.Weight(v), beyond || heard
-			if len(copies) == 0 && (!heard || !deserted) {
-				missing = append(missing, v)
-			}
-		}
-	}
-	if balance > 0 || (balance == 0 && (beyond || !alive)) || len(missing) == 0 {
-		return Wait{}
-	}
-	return awaitRelays(missing[0].Site, toEnd, relaysAt(missing[0].Site, missing))
-}
-
 // lackOfMoment wants enough relays to have had the fence all at once. Otherwise the run could move to one that has lost it, while the rest have yet to get it.
 func (e *ending) lackOfMoment(v panel.View) Wait {
 	at := func(number uint64) Wait {
-		return e.lackOfSites(v, func(h hold) bool { return h.after < number && number <= h.upTo })
+		return e.unfenced(v, func(h hold) bool { return h.after < number && number <= h.upTo })
 	}
-	if wait := e.lackOfSites(v, func(h hold) bool { return h.life != 0 }); wait.Exists() {
+	if wait := e.unfenced(v, func(h hold) bool { return h.life != 0 }); wait.Exists() {
 		return wait
 	}
 	for _, h := range e.holds {
@@ -192,39 +169,8 @@ func (e *ending) lackOfMoment(v panel.View) Wait {
 	return at(e.number)
 }
 
-// lackOfSites names the relays of the sites that lack the fewest. At the second site a fence in memory will do: to lose it is to have a bad disk.
-func (e *ending) lackOfSites(v panel.View, counts func(hold) bool) Wait {
-	lacking := func(onDisk bool) func(mesh.Site) []uint8 {
-		return func(site mesh.Site) []uint8 {
-			return slices.DeleteFunc(slices.Clone(e.cfg.Cluster.RelaysOf(site)), func(id uint8) bool {
-				h := e.holds[relay{site, id}]
-				return counts(h) && (h.saved || !onDisk)
-			})
-		}
-	}
-	sites := slices.DeleteFunc(v.Sites().Sites(), func(site mesh.Site) bool { return len(e.cfg.Cluster.RelaysOf(site)) == 0 })
-	for _, first := range []bool{true, false} {
-		if len(sites) == 0 {
-			break
-		}
-		unfenced := lacking(first)
-		best := slices.MinFunc(sites, func(a, b mesh.Site) int { return len(unfenced(a)) - len(unfenced(b)) })
-		if missing := unfenced(best); len(missing) > 0 {
-			return awaitRelays(best, toEnd, missing)
-		}
-		sites = slices.DeleteFunc(sites, func(site mesh.Site) bool { return site == best })
-	}
-	if alone(v) {
-		return e.cfg.lackOfOther(v, lacking(true))
-	}
-	return Wait{}
-}
-
-func relaysAt(site mesh.Site, voters []panel.Voter) (ids []uint8) {
-	for _, v := range voters {
-		if v.Site == site {
-			ids = append(ids, v.Relay)
-		}
-	}
-	return ids
+// unfenced returns what is lacking, if only some of the fences count.
+func (e *ending) unfenced(v panel.View, counts func(hold) bool) Wait {
+	fenced := func(r relay) bool { return counts(e.holds[r]) }
+	return awaitRelays(toEnd, e.cfg.lackOfSites(v, func(r relay) bool { return fenced(r) && e.holds[r].saved }, fenced))
 }

@@ -15,7 +15,7 @@ import (
 // A founding has these stages, and begins again whenever its processes change.
 //
 //  1. The delegates draft the same first view, whose hash is the run's id.
-//  2. Each claims the name at its own site's relays. One transaction stores the claim and returns the name's
+//  2. Each claims the name at a quorum of its site's registrars (quorum.go). One transaction stores the claim and returns the name's
 //     other runs, so of two launches at least one finds the other. An elastic one first searches every site (search.go).
 //  3. They tell each other their voters, and the runs that they have found.
 //  4. If there are any, all echo the whole list, and only then end them. So a founder that was
@@ -34,7 +34,7 @@ type Word struct {
 // mostFound is the tag on Word.Found. If there are more, the founders end those, and make another attempt.
 const mostFound = 128
 
-const toFound = "a job is founded; start one of them"
+const toFound = "a job is founded; start them, or take them out of the cluster file"
 
 type stage uint8
 
@@ -63,7 +63,7 @@ type Founding struct {
 // attempt is the state of a founding under one id.
 type attempt struct {
 	claim    *survey
-	granted  map[uint8]candidate
+	granted  map[relay]candidate
 	refusal  panel.Refusal
 	endings  map[panel.RunID]*ending
 	store    asker
@@ -136,6 +136,7 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 		return run, first, false
 	}
 	first = firstView(draft, words)
+	first.Revision, _ = f.cfg.Cluster.Revisions()
 	if f.cfg.Elastic {
 		f.storeFirst(now, first)
 	}
@@ -151,7 +152,7 @@ func (f *Founding) begin(draft panel.View, words []Word, own int) {
 	}
 	if run != f.word.Run {
 		f.word = Word{Attempt: words[own].Attempt, Run: run}
-		f.attempt = attempt{granted: map[uint8]candidate{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
+		f.attempt = attempt{granted: map[relay]candidate{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
 		f.vigil = vigil{asker: asker{cfg: &f.cfg, id: f.newAsker()}, checks: map[checkedAt]uint32{}}
 		f.search.firsts = draft.Firsts
 		f.search.renew(f.newAsker())
@@ -175,7 +176,7 @@ func firstView(draft panel.View, words []Word) panel.View {
 	return draft
 }
 
-// claimName reports whether this site's relays have the claim, and if so puts what they said in the word.
+// claimName reports whether enough relays have the claim, and if so puts what they said in the word.
 func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 	site := f.cfg.site()
 	if f.cfg.Elastic {
@@ -185,15 +186,20 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 		}
 	}
 	if f.claim == nil {
-		f.claim = newSurvey(&f.cfg, f.newAsker(), panel.Claim, f.word.Run, panel.View{Firsts: draft.Firsts, Seats: draft.Seats})
+		revision, _ := f.cfg.Cluster.Revisions()
+		f.claim = newSurvey(&f.cfg, f.newAsker(), panel.Claim, f.word.Run, panel.View{Firsts: draft.Firsts, Seats: draft.Seats, Revision: revision})
 	}
-	if awaited := f.claim.complete.awaited(&f.claim.asker, site); len(awaited) > 0 {
-		f.wait = awaitRelays(site, toFound, awaited)
-	} else if len(f.granted) == 0 && len(f.claim.complete) > 0 {
-		f.wait = Wait{Site: site, For: "its relays take no new job: " + f.refusal.String()}
+	own := slices.DeleteFunc(slices.Collect(maps.Values(f.granted)), func(c candidate) bool { return c.Site != site })
+	missing := f.cfg.lackOfClaim(func(r relay) bool { _, ok := f.granted[r]; return ok })
+	if len(own) == 0 { // it needs a voter too
+		missing = f.cfg.relaysOf(mesh.SetOf(site))
+	}
+	f.wait = awaitRelays(toFound, without(missing, f.claim.complete.has)).or(awaitRelays(toFound, f.claim.complete.awaited(&f.claim.asker, site)))
+	if len(missing) > 0 {
+		f.wait = f.wait.or(Wait{Site: missing[0].site, For: "its relays take no new job: " + f.refusal.String()})
 	}
 	if f.wait.Exists() {
-		f.claim.tick(now, mesh.SetOf(site), leastGap)
+		f.claim.tick(now, sitesOf(f.cfg.registrars(site)), leastGap)
 		f.due = earlier(f.due, f.claim.due)
 		return false
 	}
@@ -202,7 +208,7 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 		return false
 	}
 	f.word.Stage, f.word.Found = claimed, found[:min(len(found), mostFound)]
-	f.word.Voters = elect(slices.Collect(maps.Values(f.granted)), nil)
+	f.word.Voters = elect(own, nil)
 	return true
 }
 
@@ -252,7 +258,7 @@ func (f *Founding) storeFirst(now time.Time, first panel.View) {
 	if f.store.round(now, leastGap) {
 		f.store.ask(mesh.SetOf(site), panel.Store, f.word.Run, panel.Question{View: first})
 	}
-	f.wait, f.due = awaitRelays(site, toFound, f.cfg.Cluster.RelaysOf(site)), f.store.due
+	f.wait, f.due = awaitRelays(toFound, f.cfg.relaysOf(mesh.SetOf(site))), f.store.due
 }
 
 // Answered takes in a relay's answer, and reports whether Advance is due.
@@ -270,9 +276,9 @@ func (f *Founding) Answered(a *panel.Answer) bool {
 		return true
 	case f.claim != nil && f.claim.takes(a):
 		if f.claim.take(a, f.search.found) && a.Refusal == panel.Granted {
-			f.granted[a.Voter.Relay] = candidate{a.Voter, a.Unfit}
+			f.granted[relayOf(a.Voter)] = candidate{a.Voter, a.Unfit}
 		}
-		f.refusal = a.Refusal
+		f.refusal = max(f.refusal, a.Refusal)
 	case f.store.cfg != nil && f.store.takes(a):
 		f.noteStored(a)
 	default:

@@ -65,7 +65,7 @@ func NewKeeper(cfg Config) *Keeper { return &Keeper{asker: asker{cfg: &cfg, id: 
 func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	if run != k.run {
 		*k = Keeper{asker: k.asker, run: run, latest: map[uint8]sighting{}, lives: map[uint8]life{}, sent: map[relay]time.Time{}, farAt: now}
-		k.vouchers.far = map[relay]voucher{}
+		k.vouchers.of = map[relay]voucher{}
 	} else if !v.Stamp().After(k.view.Stamp()) {
 		return
 	}
@@ -78,8 +78,10 @@ func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 		if _, seen := k.latest[voter.Relay]; !seen {
 			k.latest[voter.Relay] = sighting{candidate{Voter: voter}, true, 0}
 			k.noteLife(voter)
+			k.vouchers.of[relayOf(voter)] = voucher{copy: voter.Copy}
 		}
 	}
+	k.noteOpen(0)
 	k.review()
 	k.ask(sites, panel.Store, run, panel.Question{View: v})
 	if len(v.Seats) == 0 {
@@ -87,7 +89,7 @@ func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	}
 }
 
-// Open begins the check of a step, which has just been opened.
+// Open begins the check of a step. Every host of the job must have begun that: only some sites need have the fence.
 func (k *Keeper) Open(now time.Time) {
 	k.opened, k.passed = k.number+1, false
 	k.askNow(now)
@@ -134,10 +136,10 @@ func (k *Keeper) Wait() Wait {
 	if k.opened == 0 || k.Passed() || k.number < k.opened+2 {
 		return Wait{}
 	}
-	if w := k.vouchersWait(); w.Exists() && !slices.ContainsFunc(k.voters, k.inListedLife) {
+	if w := k.vouchersWait(); w.Exists() {
 		return w
 	}
-	return awaitRelays(k.cfg.site(), "a step commits; start one of them", relaysAt(k.cfg.site(), k.listed()))
+	return awaitRelays("a step commits; start one of them", k.ownRelays())
 }
 
 // Tick does what is due.
@@ -160,16 +162,23 @@ func (k *Keeper) Tick(now time.Time) {
 		k.ask(k.cfg.keepers(k.view, k.cfg.Elastic), panel.Close, k.run, panel.Question{})
 		return
 	}
-	if since := now.Sub(k.farAt); since >= farPoll || (since >= haste && k.needsVouchers()) {
+	if since := now.Sub(k.farAt); since >= farPoll || (since >= haste && k.needed() != 0) {
 		k.farAt, k.turn = now, k.turn+1
 		if far := (k.cfg.keepers(k.view, k.cfg.Elastic) &^ sites).Sites(); len(far) > 0 {
 			sites = sites.With(far[(k.turn+int(k.cfg.site()))%len(far)])
 		}
-		if k.needsVouchers() {
-			sites = k.cfg.everySite()
-		}
+		sites |= k.needed()
 	}
 	k.ask(sites, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp()})
+}
+
+// needed returns the other sites whose answers the job may have to wait for.
+func (k *Keeper) needed() mesh.SiteSet {
+	sites := sitesOf(k.unspread(k.view))
+	if k.needsVouchers() {
+		sites |= sitesOf(k.vouchers.far) | sitesOf(k.cfg.vouchersOf(k.view))
+	}
+	return sites &^ mesh.SetOf(k.cfg.site())
 }
 
 // Deadline returns when Tick is next due.
@@ -208,7 +217,7 @@ func (k *Keeper) Answered(now time.Time, a *panel.Answer) (news bool) {
 	was, is := k.latest[a.Voter.Relay], candidate{a.Voter, a.Unfit}
 	k.latest[a.Voter.Relay] = sighting{is, true, 0}
 	if k.inListedLife(is.Voter) {
-		k.vouchers.open = max(k.vouchers.open, a.Number)
+		k.noteOpen(a.Number)
 	} else if is.Voter != was.Voter {
 		k.doubt()
 	}

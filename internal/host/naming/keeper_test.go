@@ -17,7 +17,7 @@ func (w *world) running(relays ...uint8) (*launch, *Keeper) {
 
 func (w *world) elects(k *Keeper, relays ...uint8) {
 	w.Helper()
-	if got := relaysAt(0, k.Voters()); !slices.Equal(got, relays) {
+	if got := idsOf(k.Voters()); !slices.Equal(got, relays) {
 		w.Fatalf("it would have the voters %v, and not %v", got, relays)
 	}
 }
@@ -50,7 +50,7 @@ func TestARelayThatHasRestartedCountsOnlyAfterAMove(t *testing.T) {
 	w.start(0, 0, *w.relays[0][0].disk)
 	w.commits(k)
 	w.run(time.Second)
-	if k.Passed() || !slices.Equal(k.Wait().Relays, []uint8{0}) {
+	if k.Passed() || !slices.Equal(idsOf(k.Wait().Relays), []uint8{0}) {
 		t.Fatalf("it has passed, or waits for %+v", k.Wait())
 	}
 	l.first.Panels = append(l.first.Panels, panel.Panel{Move: 1, Voters: k.Voters()})
@@ -125,7 +125,7 @@ func TestARelayIsUnbrokenFromItsFirstAnswerThoughItWasCatchingUp(t *testing.T) {
 		}
 		w.run(2 * patience)
 		w.elects(k, 1)
-		if k.Unbroken(k.Voters()[0]) == restarts {
+		if k.unbroken(k.Voters()[0]) == restarts {
 			t.Errorf("restarted after the voters' last word: %v, and unbroken: %v", restarts, restarts)
 		}
 	}

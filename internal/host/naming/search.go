@@ -88,12 +88,10 @@ func running(r panel.Record) []panel.View {
 
 // occupied returns those of their delegates that may be alive.
 func (s *search) occupied(r panel.Record) (hosts []mesh.Host) {
-	counts := s.cfg.Cluster.Hosts()
 	for _, v := range running(r) {
 		for _, seat := range v.Seats {
 			h := seat.Delegate.Host
-			listed := int(h.Site) < len(counts) && int(h.ID) < counts[h.Site]
-			if listed && !slices.Contains(r.Gone, seat.Delegate) && !s.vacant(h) {
+			if !HostRemoved(s.cfg.Cluster, v, h) && !slices.Contains(r.Gone, seat.Delegate) && !s.vacant(h) {
 				hosts = append(hosts, h)
 			}
 		}
@@ -118,22 +116,22 @@ func (s *search) lack(founders mesh.SiteSet) Wait {
 		switch awaited := s.look.complete.awaited(&s.look.asker, site); {
 		case len(awaited) == 0 || hosts == 0:
 		case founders.Has(site) || len(awaited) < len(s.cfg.Cluster.RelaysOf(site)):
-			return awaitRelays(site, toFound, awaited)
+			return awaitRelays(toFound, awaited)
 		case s.look.elapsed-s.heardAt[site] < passOver || !s.pulled.Has(site):
 			return Wait{Site: site, For: "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
 		}
 	}
 	for _, r := range s.runs() {
+		if wait := s.cfg.lackOfFile(r.View).or(s.cfg.lackOfFile(r.Successor)); wait.Exists() && !r.Standing.Finished() {
+			return wait
+		}
 		if hosts := s.occupied(r); len(hosts) > 0 {
 			return Wait{Site: hosts[0].Site, For: fmt.Sprintf("host %d had a seat in a job of this name, and may still run it; "+
 				"start an agent there, take it out of the cluster file, or use another name", hosts[0].ID)}
 		}
-		// The ending would wait for some other site. That may yet say that the run has grown, which an old disk has missed.
-		if running(r) != nil && alone(r.View) && len(r.Gone) == 0 && r.View.Seats[0].Delegate != s.cfg.Self {
-			absent := func(site mesh.Site) []uint8 { return s.look.complete.absent(&s.look.asker, site) }
-			if wait := s.cfg.lackOfOther(r.View, absent); wait.Exists() {
-				return wait
-			}
+		// The ending would wait for these too. They may yet say that the run has gone on elsewhere, and is to be joined.
+		if missing := s.cfg.lackOfLatest(r.View, true, s.look.complete); len(missing) > 0 && r.Elastic && r.Standing < panel.Fenced {
+			return awaitRelays(toEnd, missing)
 		}
 	}
 	return Wait{}

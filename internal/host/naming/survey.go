@@ -61,7 +61,7 @@ func (s *survey) take(a *panel.Answer, found findings) bool {
 		return false
 	case !a.More || len(a.Records) == 0:
 		s.complete.note(&s.asker, a.Voter)
-		s.vouched = s.vouched || (s.verb == panel.Claim && s.view.Sites()&^a.Pulled.With(from.site) == 0)
+		s.vouched = s.vouched || (s.verb == panel.Claim && from.site == s.cfg.site() && s.view.Sites()&^a.Pulled.With(from.site) == 0)
 		return true
 	}
 	s.read[from] = slices.MaxFunc([]panel.RunID{s.read[from], a.Records[len(a.Records)-1].Run}, compareRuns)

@@ -7,57 +7,43 @@ import (
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
-// A job on one site may come to hear only a relay that has restarted, and so may have lost a fence with its disk. Then the other
-// sites vouch for it: founders fence half of the relays of any one of them, and the job asks most of the relays of each.
+// A job on one site may come to hear only relays that have restarted, and any one of those may have lost a fence with its disk.
+// So a second relay of that site must vouch for the job, or else most of a few at other sites (quorum.go).
+// One of them must also have kept its copy of the run, so that the loss of every disk is not taken for the lack of a fence.
+// A fixed job does not ask that of other sites, as it would not if it ran on them.
 
-// alone reports whether a view is such a job's.
-func alone(v panel.View) bool { return len(v.Seats) == 1 }
-
-// others returns the sites with relays that have no seat in a view.
-func (c *Config) others(v panel.View) []mesh.Site {
-	return slices.DeleteFunc((c.everySite() &^ v.Sites()).Sites(), func(site mesh.Site) bool { return len(c.Cluster.RelaysOf(site)) == 0 })
-}
-
-// farRelays counts those of the other sites.
-func (k *Keeper) farRelays() (count int) {
-	for _, site := range k.cfg.others(k.view) {
-		count += len(k.cfg.Cluster.RelaysOf(site))
-	}
-	return count
-}
-
-// lackOfOther wants half of the relays of some other site, if there is any.
-func (c *Config) lackOfOther(v panel.View, absent func(mesh.Site) []uint8) (wait Wait) {
-	for _, site := range c.others(v) {
-		missing := absent(site)
-		if 2*len(missing) <= len(c.Cluster.RelaysOf(site)) {
-			return Wait{}
-		}
-		wait = wait.or(awaitRelays(site, toEnd, missing))
-	}
-	return wait
-}
-
-// vouchers follows which relays have kept their copies. Its times are the numbers of the keeper's questions.
+// vouchers follows what relays have said of a run. Its times are the numbers of the keeper's questions.
 type vouchers struct {
-	far     map[relay]voucher
-	kept    uint64 // the last that a voter answered with its listed copy
-	relays  int    // at other sites, as of kept. One that has left since may be the one that founders fenced
-	doubted uint64 // the first after one of this site's relays was last found in a new life; zero if none has been
-	open    uint64 // the last that a voter answered in a listed life
+	of      map[relay]voucher
+	open    uint64  // the last that a voter answered in a listed life: the job then had its name
+	far     []relay // those at other sites, as of then. One that has left the cluster file since may be the one that founders fenced
+	doubted uint64  // the first after one of this site's relays was last found in a new life; zero if none has been
 }
 
-type voucher struct{ copy, since, last uint64 }
+type voucher struct {
+	copy  uint64
+	wiped uint64 // when it was last found to have lost a copy; zero if it never was
+	last  uint64 // that it answered, with a copy, and having caught up
+	stamp panel.Stamp
+}
 
 func (k *Keeper) noteCopy(a *panel.Answer) {
-	v, from := &k.vouchers, relayOf(a.Voter)
-	switch {
-	case from.site != k.cfg.site() && v.far[from].copy == a.Voter.Copy:
-		v.far[from] = voucher{a.Voter.Copy, v.far[from].since, max(v.far[from].last, a.Number)}
-	case from.site != k.cfg.site():
-		v.far[from] = voucher{a.Voter.Copy, k.number, a.Number}
-	case k.cfg.Elastic && (!alone(k.view) || slices.ContainsFunc(k.listed(), func(l panel.Voter) bool { return l.Copy == a.Voter.Copy })):
-		v.kept, v.relays = max(v.kept, a.Number), k.farRelays()
+	v := k.vouchers.of[relayOf(a.Voter)]
+	if v.copy != 0 && v.copy != a.Voter.Copy {
+		v.wiped = k.number
+	}
+	v.copy, v.stamp = a.Voter.Copy, a.Stamp
+	if v.copy != 0 && !a.CatchingUp {
+		v.last = max(v.last, a.Number)
+	}
+	k.vouchers.of[relayOf(a.Voter)] = v
+}
+
+// noteOpen takes in that the job had its name when a question was asked.
+func (k *Keeper) noteOpen(number uint64) {
+	k.vouchers.open = max(k.vouchers.open, number)
+	if alone(k.view) {
+		k.vouchers.far = k.cfg.vouchersOf(k.view)
 	}
 }
 
@@ -67,13 +53,13 @@ func (k *Keeper) noteLife(v panel.Voter) {
 	}
 }
 
-// Unbroken reports whether a job on one site may take a relay's word as a voter's, since it has run from before the job was last known to have its name.
-func (k *Keeper) Unbroken(v panel.Voter) bool {
+// unbroken reports whether a job on one site may take a relay's word as a voter's, since it has run from before the job was last known to have its name.
+func (k *Keeper) unbroken(v panel.Voter) bool {
 	s := k.lives[v.Relay]
-	return alone(k.view) && s.Voter == v && s.since < k.vouchers.open
+	return s.Voter == v && s.since < k.vouchers.open
 }
 
-// doubt makes all that other sites have said so far count for nothing.
+// doubt makes all that relays have said so far count for nothing.
 func (k *Keeper) doubt() {
 	k.vouchers.doubted = k.number + 1
 	if alone(k.view) {
@@ -81,48 +67,70 @@ func (k *Keeper) doubt() {
 	}
 }
 
-// needsVouchers reports whether every site is to be asked: no voter is left in a listed life, or one lost disk would make it so
-// for an elastic job, which must by then know the others' copies.
+// needsVouchers reports whether they are to be asked: no voter is left in a listed life, or one lost disk would make it so
+// for an elastic job, which must by then know their copies.
 func (k *Keeper) needsVouchers() bool {
 	return alone(k.view) && (!slices.ContainsFunc(k.voters, k.inListedLife) || (k.cfg.Elastic && len(k.listed()) == 1))
 }
 
-// unvouched returns a site that has no majority of relays which have answered since; and those that may yet.
-// An elastic job believes only copies that are older than its own loss. A fixed one believes any, as it does on several sites.
-func (k *Keeper) unvouched(since uint64) (site mesh.Site, silent []uint8, found bool) {
-	for _, site := range k.cfg.others(k.view) {
-		listed := k.cfg.Cluster.RelaysOf(site)
-		silent = slices.DeleteFunc(slices.Clone(listed), func(id uint8) bool {
-			v := k.vouchers.far[relay{site, id}]
-			return v.last >= since && (!k.cfg.Elastic || (v.copy != 0 && v.since < k.vouchers.kept))
+func (k *Keeper) hasVouched(r relay) bool {
+	return k.vouchers.doubted != 0 && k.vouchers.of[r].last >= k.vouchers.doubted
+}
+
+// remembers is true of a relay that has never been heard: only an answer shows a disk to be lost.
+func (k *Keeper) remembers(r relay) bool {
+	wiped := k.vouchers.of[r].wiped
+	return wiped == 0 || wiped < k.vouchers.open
+}
+
+func (k *Keeper) ownRelays() []relay { return k.cfg.relaysOf(mesh.SetOf(k.cfg.site())) }
+
+// vouchedBy reports whether the word of some relays would be enough.
+func (k *Keeper) vouchedBy(speaks func(relay) bool) bool {
+	near := without(k.ownRelays(), func(r relay) bool { return !speaks(r) })
+	remembered := slices.ContainsFunc(near, k.remembers)
+	most := func(far []relay) bool {
+		mute := without(far, func(r relay) bool {
+			return speaks(r) && slices.Contains(k.cfg.Cluster.RelaysOf(r.site), r.id) && (remembered || !k.cfg.Elastic || k.remembers(r))
 		})
-		if 2*len(silent) >= len(listed) {
-			return site, silent, true
-		}
+		return isMost(len(far)-len(mute), far)
 	}
-	return 0, nil, false
+	return (len(near) > 1 && remembered) || (most(k.vouchers.far) && most(k.cfg.vouchersOf(k.view)))
 }
 
-// MayBeVouched reports whether other sites can stand in for this one's disks.
-func (k *Keeper) MayBeVouched() bool {
-	if !alone(k.view) {
-		return false
-	}
-	_, _, lacking := k.unvouched(0)
-	return !lacking && k.farRelays() >= max(k.vouchers.relays, 1)
-}
-
-// Vouched reports whether they have, for every life of this site's relays that has been seen.
+// Vouched reports whether a job on one site is known to have had its name in every life of its site's relays that has been seen.
 func (k *Keeper) Vouched() bool {
-	return k.vouchers.doubted != 0 && k.standing < panel.Fenced && k.MayBeVouched() && !k.vouchersWait().Exists()
+	return alone(k.view) && k.standing < panel.Fenced && (slices.ContainsFunc(k.voters, k.unbroken) || k.vouchedBy(k.hasVouched))
+}
+
+// doubtful reports whether a job on one site hears only relays that may have lost its fence.
+func (k *Keeper) doubtful() bool {
+	return alone(k.view) && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched()
+}
+
+// Lost reports whether it would stay so even if every relay of the cluster answered.
+func (k *Keeper) Lost() bool {
+	return k.standing < panel.Fenced && k.doubtful() && !k.vouchedBy(func(relay) bool { return true })
 }
 
 func (k *Keeper) vouchersWait() Wait {
-	if k.vouchers.doubted == 0 || !k.MayBeVouched() {
+	if !k.doubtful() {
 		return Wait{}
 	}
-	if site, silent, lacking := k.unvouched(k.vouchers.doubted); lacking {
-		return Wait{site, "the job's relays have lost their disks, so most relays of every other site must answer", silent}
+	return awaitRelays("one that has restarted can speak for the job", without(k.cfg.witnesses(k.view), k.hasVouched))
+}
+
+// unspread returns the relays of which more must store a view's panels.
+func (k *Keeper) unspread(v panel.View) []relay {
+	return k.cfg.lackOfSpread(v, func(r relay) bool { return !v.Stamp().After(k.vouchers.of[r].stamp) })
+}
+
+const toChange = "the job's hosts change; start them, even with new disks"
+
+// SuccessorWait returns why a view may not get a successor yet, if it may not: a single old disk could choose it, or founders could miss the panel that did.
+func (k *Keeper) SuccessorWait(v panel.View) Wait {
+	if slices.ContainsFunc(v.Panels, hasOneVoter) && (k.unsure || k.doubtful()) {
+		return k.vouchersWait().or(awaitRelays(toChange, k.ownRelays()))
 	}
-	return Wait{}
+	return awaitRelays(toChange, k.unspread(v))
 }

@@ -46,6 +46,7 @@ func (w *world) start(site mesh.Site, id int, disk panel.Memory) {
 }
 
 func (w *world) Hosts() []int             { return slices.Repeat([]int{2}, len(w.relays)) }
+func (*world) Revisions() (_, _ uint32)   { return 0, 0 }
 func (*world) RelaysUp(mesh.Site) []uint8 { return nil }
 func (w *world) RelaysOf(site mesh.Site) (ids []uint8) {
 	for id, r := range w.relays[site] {
@@ -131,9 +132,18 @@ func (w *world) begins(l *launch) *launch {
 func (w *world) waits(l *launch, site mesh.Site, relays ...uint8) {
 	w.Helper()
 	w.run(time.Minute)
-	if wait := l.founders[0].Wait(); l.done != 0 || !wait.Exists() || wait.Site != site || !slices.Equal(wait.Relays, relays) {
+	wait := l.founders[0].Wait()
+	atSite := slices.DeleteFunc(slices.Clone(wait.Relays), func(v panel.Voter) bool { return v.Site != site })
+	if l.done != 0 || !wait.Exists() || wait.Site != site || !slices.Equal(idsOf(atSite), relays) {
 		w.Fatalf("sites %v have begun, and the first waits for %+v", l.done.Sites(), wait)
 	}
+}
+
+func idsOf(voters []panel.Voter) (ids []uint8) {
+	for _, v := range voters {
+		ids = append(ids, v.Relay)
+	}
+	return ids
 }
 
 // keep starts a keeper at each site of a run.

@@ -8,7 +8,7 @@ import (
 )
 
 // Mover is the first delegate's part in changing a view's panel. It stores the view at every new voter, then has
-// each host require both panels, and drops the old one once all do. A host that has sealed holds that up for good.
+// each host require both panels, and drops the old one once all do. A sealed host of a fixed job holds that up for good.
 type Mover struct {
 	poll
 	from    panel.Stamp // of the view that it is moving
@@ -21,9 +21,9 @@ type Mover struct {
 // NewMover returns one that has no move under way.
 func NewMover(cfg Config) *Mover { return &Mover{poll: poll{Config: cfg}} }
 
-// Advance returns what the view's first delegate, which has not sealed, is to require and announce. wanted has a voter at
+// Advance returns what the view's first delegate is to require and announce. wanted has a voter at
 // every member site, unless it is nil because some site is not heard. required says that every host requires view's panels.
-// A run on one site also needs an old voter that still has its copy, unless it is vouched for: other sites have no fence, or one of wanted would have kept it.
+// A run on one site also needs an old voter that has not restarted, unless it is vouched for: relays that would have kept a fence have none.
 func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, required, vouched bool) panel.View {
 	if view.Stamp() != m.from {
 		m.from, m.move = view.Stamp(), view
@@ -60,31 +60,16 @@ func (m *Mover) Awaited() []panel.Voter {
 	if missing := m.stored.missing(m.move.Panels[1:]); len(missing) > 0 {
 		return missing
 	}
-	old := m.move.Panels[0].Voters
-	switch {
-	case !m.anchored():
-		return nil
-	case !slices.ContainsFunc(old, m.remembers):
-		return old
-	case len(m.heard) > 1 || slices.Contains(old, m.heard[0]):
-		return nil
+	if m.Unvouched() {
+		return m.move.Panels[0].Voters
 	}
-	// The only one that is heard has restarted, and so may have an old disk. Any other would know of a fence.
-	return slices.DeleteFunc(m.heard.missing(m.move.Panels[:1]), func(v panel.Voter) bool { return !m.Listed(v) })
+	return nil
 }
 
-func (m *Mover) anchored() bool { return len(m.move.Seats) == 1 && !m.vouched }
-
-func (m *Mover) remembers(v panel.Voter) bool {
-	i := m.heard.index(v)
-	return i >= 0 && m.heard[i].Copy == v.Copy
-}
-
-// Wiped reports whether a run on one site can move only if it is vouched for: each old voter has lost its disk, or has been removed.
-func (m *Mover) Wiped() bool {
-	return m.storing() && m.anchored() && !slices.ContainsFunc(m.move.Panels[0].Voters, func(v panel.Voter) bool {
-		return m.remembers(v) || (m.heard.index(v) < 0 && m.Listed(v))
-	})
+// Unvouched reports whether a run on one site has heard only relays that may have lost a fence, and nobody has vouched for it.
+func (m *Mover) Unvouched() bool {
+	return m.storing() && len(m.move.Seats) == 1 && !m.vouched &&
+		!slices.ContainsFunc(m.move.Panels[0].Voters, func(v panel.Voter) bool { return slices.Contains(m.heard, v) })
 }
 
 // Deadline returns when Advance is next due. It may have passed, and then nothing is.

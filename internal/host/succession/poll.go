@@ -20,8 +20,6 @@ type Config struct {
 	Asker uint64 // random, and different for each Proposer and Mover
 	// Ask sends a question to the relays of a site, with no promise. It must not call back.
 	Ask func(to mesh.Site, q panel.Question)
-	// Listed reports whether a voter is still in the cluster file.
-	Listed func(panel.Voter) bool
 }
 
 // poll repeats one question at a time.

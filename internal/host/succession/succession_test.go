@@ -84,7 +84,7 @@ func (c *court) voters() (all []panel.Voter) {
 }
 
 func (c *court) config(answered func(*panel.Answer)) Config {
-	return Config{Run: run, Asker: c.rand.Uint64(), Listed: func(panel.Voter) bool { return true }, Ask: func(site mesh.Site, q panel.Question) {
+	return Config{Run: run, Asker: c.rand.Uint64(), Ask: func(site mesh.Site, q panel.Question) {
 		c.mail = append(c.mail, func() {
 			if !c.silent.Has(site) {
 				a := c.relays[site].Answer(q)
@@ -215,7 +215,10 @@ func TestAMoveIsStoredEverywhereThenRequiredByAllThenFinished(t *testing.T) {
 	}
 	c.silent = 0
 	c.restart(2, *c.disks[2])
-	if got := c.move(m, false, false); got != "0 2" {
+	if got := c.move(m, false, false); got != "0 0" {
+		t.Fatalf("with every voter restarted, and nobody to vouch, the panels are %s", got)
+	}
+	if got := c.move(m, false, true); got != "0 2" {
 		t.Fatalf("until every host requires the new panel, they are %s", got)
 	}
 	if got := c.move(m, true, false); got != "2 2" {
@@ -232,7 +235,7 @@ func TestNoMoveEscapesAFence(t *testing.T) {
 		if wiped {
 			c.restart(0, panel.Memory{})
 		}
-		if got := c.move(m, true, false); got != "0 0" || m.Wiped() != wiped {
+		if got := c.move(m, true, false); got != "0 0" || !m.Unvouched() {
 			t.Errorf("wiped %v: the panels are %s", wiped, got)
 		}
 	}

@@ -29,6 +29,11 @@ func (t *Transport) RelaysUp(site mesh.Site) []uint8 {
 	return nil
 }
 
+// Revisions returns that of this host's cluster file, and the newest that any site reports.
+func (t *Transport) Revisions() (own, newest uint32) {
+	return t.Access.Revision, t.Access.Table.Revision()
+}
+
 // Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
 // but a routine check of another site keeps to the trunk while all of that site's live relays answer: an idle lane's health is unknown.
 func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {

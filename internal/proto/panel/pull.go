@@ -9,7 +9,7 @@ import (
 )
 
 // A relay has missed whatever hosts stored while it was down, and its disk may be old or empty. So in each life it pulls, in the
-// background: every run from its own site, and from each other site those that seat its own, are elastic, or that founders have ended.
+// background: every run from every site, since founders at any may count on it.
 // It takes views, fences and ends, which are facts. It takes no promise, acceptance or copy, so a pull never makes it a voter.
 //
 // One that runs can miss an end too, and nobody tells it again. So relays compare sums of their ends, and pull anew if those differ.
@@ -252,13 +252,12 @@ func pageOf(x index, request Pull) Pull {
 	for key, value := range x.tx.Scan(keyRun, request.After.key()) {
 		r := x.decode(runOf(key), value).Record
 		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
-		wanted := request.From.Site == x.site || r.View.Sites().Has(request.From.Site) || r.Elastic || r.Standing == Ended
 		full := runs == pageRuns || (runs > 0 && len(value) > records.room)
-		if full || (wanted && !r.Standing.Finished() && !records.add(r)) {
+		if full || (!r.Standing.Finished() && !records.add(r)) {
 			p.Last = last
 			break
 		}
-		if wanted && r.Standing.Finished() {
+		if r.Standing.Finished() {
 			p.Finished = append(p.Finished, Finished{r.Run, r.Elastic, r.Standing == Ended})
 		}
 		runs, last = runs+1, r.Run

@@ -1,0 +1,206 @@
+package naming
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// This file says whose answers are enough. Each writer's relays share two with each reader's, since one disk may be bad.
+// The sets follow from the cluster file and the view alone: no timer, and no relay's silence, makes one smaller.
+//
+//	the fact            is written at                         and read at
+//	a run exists        a claim quorum (lackOfClaim)          the same
+//	its latest panel    a voter of each site, or three        whole sites, or all witnesses
+//	                    witnesses (lackOfSpread)              but one (lackOfLatest)
+//	a view's successor  a quorum of that (package succession) half of it (lackOfPanel)
+//	a fence             two whole sites (lackOfSites)         a relay of each site (succession.Mover)
+//	a fence, one site   that site, and half of its            two of its relays, or one and
+//	                    vouchers (lackOfSites)                most of its vouchers (isMost)
+
+const (
+	// leastWitnesses is the fewest relays that can bear a dead one and a bad disk together.
+	leastWitnesses = 4
+	// leastHolders is how many must have a fact for it to outlast both.
+	leastHolders = 3
+)
+
+// alone reports whether a view is of a job on one site.
+func alone(v panel.View) bool { return len(v.Seats) == 1 }
+
+func (c *Config) relaysOf(sites mesh.SiteSet) (relays []relay) {
+	for _, site := range sites.Sites() {
+		for _, id := range c.Cluster.RelaysOf(site) {
+			relays = append(relays, relay{site, id})
+		}
+	}
+	return relays
+}
+
+// borrow returns up to count relays of the other sites: the first of each, then the second, and so on.
+// So they fail apart, and a site or a relay that is added seldom changes them.
+func (c *Config) borrow(sites mesh.SiteSet, count int) (relays []relay) {
+	for place := range count {
+		for _, site := range (c.everySite() &^ sites).Sites() {
+			if ids := c.Cluster.RelaysOf(site); place < len(ids) && len(relays) < count {
+				relays = append(relays, relay{site, ids[place]})
+			}
+		}
+	}
+	return relays
+}
+
+// witnesses returns the relays of a view's sites, and its vouchers.
+func (c *Config) witnesses(v panel.View) []relay { return append(c.relaysOf(v.Sites()), c.vouchersOf(v)...) }
+
+// registrars returns the relays at which a site's founder claims a name. Three could bear no more faults than two, so no third is borrowed.
+func (c *Config) registrars(site mesh.Site) []relay {
+	own := c.relaysOf(mesh.SetOf(site))
+	all := append(own, c.borrow(mesh.SetOf(site), leastWitnesses-len(own))...)
+	if len(all) < leastWitnesses {
+		return all[:min(len(all), max(len(own), 2))]
+	}
+	return all
+}
+
+// lackOfClaim returns the registrars that have yet to grant a claim, unless enough have: over half, and so many that any two claims share two.
+func (c *Config) lackOfClaim(granted func(relay) bool) []relay {
+	all := c.registrars(c.site())
+	missing := without(all, granted)
+	if len(all)-len(missing) >= (len(all)+3)/2 {
+		return nil
+	}
+	return missing
+}
+
+// movable reports whether a view's panel could come to leave out one of its sites' relays.
+func (c *Config) movable(v panel.View) bool {
+	return slices.ContainsFunc(v.Sites().Sites(), func(site mesh.Site) bool { return len(c.Cluster.RelaysOf(site)) > 1 })
+}
+
+// wholeSitesToKnow is how many sites' relays founders must all hear, to know enough of a view's panels. One site may
+// have lost them with a disk. But a fixed run cannot leave that site, whose fences only a second bad disk could then undo.
+func wholeSitesToKnow(elastic bool) int {
+	if elastic {
+		return 2
+	}
+	return 1
+}
+
+// spreads reports whether a view has so few sites that one dead relay would leave too few of them whole, though the cluster has relays to spare.
+func (c *Config) spreads(v panel.View, elastic bool) bool {
+	return len(v.Seats) <= wholeSitesToKnow(elastic) && c.movable(v) && len(c.witnesses(v)) >= leastWitnesses
+}
+
+// lackOfSpread returns the witnesses that lack a view's present panels, while too few have them for it to get a successor.
+func (c *Config) lackOfSpread(v panel.View, holds func(relay) bool) []relay {
+	if !c.spreads(v, c.Elastic) {
+		return nil
+	}
+	all := c.witnesses(v)
+	missing := without(all, holds)
+	if len(all)-len(missing) >= leastHolders {
+		return nil
+	}
+	return missing
+}
+
+// lackOfLatest returns relays that founders have yet to hear, while a view may have gone on without any that they have heard.
+func (c *Config) lackOfLatest(v panel.View, elastic bool, heard attendance) []relay {
+	if elastic && c.restsOnOneDisk(v, heard) {
+		return without(c.relaysOf(c.everySite()), heard.has) // its successor may be at any site
+	}
+	missing := c.lackOfWhole(v.Sites(), slices.Repeat([]func(relay) bool{heard.has}, wholeSitesToKnow(elastic))...)
+	unheard := without(c.witnesses(v), heard.has)
+	switch {
+	case !c.movable(v) && v.Number > 0, c.spreads(v, elastic) && len(unheard) <= 1:
+		return nil
+	case elastic && alone(v):
+		return unheard
+	}
+	return missing
+}
+
+func hasOneVoter(p panel.Panel) bool { return len(p.Voters) == 1 }
+
+// restsOnOneDisk reports whether a view has a single voter, which is not known to have run ever since.
+func (c *Config) restsOnOneDisk(v panel.View, heard attendance) bool {
+	if v.Number == 0 {
+		return len(c.relaysOf(v.Sites())) == 1
+	}
+	return slices.ContainsFunc(v.Panels, func(p panel.Panel) bool { return hasOneVoter(p) && heard.restarted(p.Voters[0]) })
+}
+
+// lackOfWhole wants a site of its own for each test, at which every relay passes it. It returns those that do not,
+// at the site that lacks the fewest. A site that has left the cluster file is passed over.
+func (c *Config) lackOfWhole(among mesh.SiteSet, tests ...func(relay) bool) []relay {
+	sites := sitesOf(c.relaysOf(among))
+	for _, passes := range tests[:min(len(tests), sites.Len())] {
+		lacking := func(site mesh.Site) []relay { return without(c.relaysOf(mesh.SetOf(site)), passes) }
+		best := slices.MinFunc(sites.Sites(), func(a, b mesh.Site) int { return len(lacking(a)) - len(lacking(b)) })
+		if missing := lacking(best); len(missing) > 0 {
+			return missing
+		}
+		sites &^= mesh.SetOf(best)
+	}
+	return nil
+}
+
+// vouchersOf returns the relays of other sites that stand in for those that a small job lacks.
+func (c *Config) vouchersOf(v panel.View) []relay { return c.borrow(v.Sites(), leastWitnesses-1) }
+
+// isMost reports whether some of a job's vouchers are enough for it: founders lack no more than half.
+func isMost(some int, of []relay) bool { return 2*some > len(of) }
+
+// lackOfSites returns relays that have yet to be fenced, before a view whose processes may all be alive can commit nothing.
+// At the second site a fence in memory will do: to lose it is to have a bad disk.
+func (c *Config) lackOfSites(v panel.View, saved, fenced func(relay) bool) []relay {
+	if missing := c.lackOfWhole(v.Sites(), saved, fenced); len(missing) > 0 || !alone(v) {
+		return missing
+	}
+	vouchers := c.vouchersOf(v)
+	if missing := without(vouchers, saved); isMost(len(missing), vouchers) {
+		return missing
+	}
+	return nil
+}
+
+// lackOfPanel wants half of its weight fenced, with the listed copies, or else every voter. One that has left the cluster file is excused.
+// A fence that is only in memory will do if every delegate has quit. What is left of an elastic run
+// could choose a successor with the other half and an empty disk, so while it is alive some voter of that half must be heard too.
+// And an old disk may hide its move to other sites, so the heaviest voter that has restarted does not count.
+func (e *ending) lackOfPanel(p panel.Panel, deserted bool) (missing []relay) {
+	balance, doubted, beyond := 0, 0, false
+	for _, v := range p.Voters {
+		copies, heard := e.saved[relayOf(v)], e.heard.has(relayOf(v))
+		switch {
+		case slices.Contains(copies, v.Copy):
+			balance += p.Weight(v)
+			if e.record.Elastic && e.heard.restarted(v) {
+				doubted, beyond = max(doubted, p.Weight(v)), true
+			}
+		case slices.Contains(e.cfg.Cluster.RelaysOf(v.Site), v.Relay):
+			balance, beyond = balance-p.Weight(v), beyond || heard
+			if len(copies) == 0 && (!heard || !deserted) {
+				missing = append(missing, relayOf(v))
+			}
+		}
+	}
+	balance -= 2 * doubted
+	if balance > 0 || (balance == 0 && (beyond || deserted || !e.record.Elastic)) {
+		return nil
+	}
+	return missing
+}
+
+func without(relays []relay, drop func(relay) bool) []relay {
+	return slices.DeleteFunc(slices.Clone(relays), drop)
+}
+
+func sitesOf(relays []relay) (sites mesh.SiteSet) {
+	for _, r := range relays {
+		sites = sites.With(r.site)
+	}
+	return sites
+}

@@ -44,9 +44,8 @@ type annals struct {
 
 type run struct {
 	founded time.Time
-	begun   map[uint64]time.Time // when each step first was, at any host
-	sums    map[uint64]int64     // by commit
-	latest  time.Time            // when the last step that committed was begun
+	sums    map[uint64]int64 // by commit
+	latest  time.Time        // when any host last began a step that committed
 }
 
 // noteRun returns that of a job which has just been joined.
@@ -56,21 +55,13 @@ func (s *stage) noteRun(job *Job) *run {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.runs[id] == nil {
-		s.runs[id] = &run{founded: time.Now(), begun: map[uint64]time.Time{}, sums: map[uint64]int64{}}
+		s.runs[id] = &run{founded: time.Now(), sums: map[uint64]int64{}}
 	}
 	return s.runs[id]
 }
 
-func (s *stage) noteBegun(r *run, step uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if r.begun[step].IsZero() {
-		r.begun[step] = time.Now()
-	}
-}
-
 // judgeCommit fails if a run has two histories, or two runs have each committed a step that began after the other was founded.
-func (s *stage) judgeCommit(r *run, step, commit uint64, sum int64) {
+func (s *stage) judgeCommit(r *run, began time.Time, step, commit uint64, sum int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.runs) == 1 && len(r.sums) == 0 {
@@ -82,8 +73,8 @@ func (s *stage) judgeCommit(r *run, step, commit uint64, sum int64) {
 		s.Errorf("there are two histories: commit %d has the sums %d and %d", commit, first, sum)
 	}
 	r.sums[commit] = sum
-	if r.begun[step].After(r.latest) {
-		r.latest = r.begun[step]
+	if began.After(r.latest) {
+		r.latest = began
 	}
 	for _, other := range s.runs {
 		if other != r && r.latest.After(other.founded) && other.latest.After(r.founded) && !s.overlapping {

@@ -25,10 +25,11 @@ import (
 // stage runs the public calls on synctest's clock. Its sites are a, b and so on, and it stands for their relays.
 type stage struct {
 	*testing.T
-	hosts []int
-	far   mesh.SiteSet    // these are on another continent
-	bad   []panel.Address // these relays restart with empty disks
-	old   bool            // or with old ones
+	hosts    []int
+	far      mesh.SiteSet    // these are on another continent
+	bad      []panel.Address // these relays restart with empty disks
+	revision uint32          // of the cluster file
+	old      bool            // or with old ones
 
 	mu        sync.Mutex
 	actors    []*actor // every process so far; a host's traffic goes to the last that is plugged in
@@ -70,25 +71,35 @@ func perform(t *testing.T, sites, hostsPerSite int, play func(*stage)) (s *stage
 
 // boot starts a process. Any other of that host goes on running.
 func (s *stage) boot(site mesh.Site, id int) *actor {
+	return s.bootWithFile(site, id, len(s.hosts), s.revision)
+}
+
+// bootWithOldFile gives it the revision before, which had only the first few sites.
+func (s *stage) bootWithOldFile(site mesh.Site, id, sites int) *actor {
+	return s.bootWithFile(site, id, sites, s.revision-1)
+}
+
+func (s *stage) bootWithFile(site mesh.Site, id, sites int, revision uint32) *actor {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := &Endpoint{jobs: map[*Job]bool{}, cluster: new(config.Cluster)}
 	a := &actor{Endpoint: e, stage: s}
-	for i, count := range s.hosts {
+	for i, count := range s.hosts[:sites] {
 		e.names[i] = string(rune('a' + i))
 		e.cluster.Sites = append(e.cluster.Sites, config.Site{Name: e.names[i], Hosts: count})
 		a.status = append(a.status, wire.LaneStatus{Up: true, Rate: 1e9})
 	}
 	e.closed, e.stop = context.WithCancel(context.Background())
-	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts), Relays: []uint8{0},
+	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts[:sites]), Relays: []uint8{0},
 		Credentials: badge.Of(hostOf(site, id)), Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
-	relays := make([][]uint8, len(s.relays))
-	for site := range s.relays {
+	relays := make([][]uint8, sites)
+	for site := range relays {
 		for id := range s.relays[site] {
 			relays[site] = append(relays[site], uint8(id))
 		}
 	}
 	e.core.SetRelaysOfSites(relays)
+	e.core.Access.Revision = revision
 	e.core.Access.Attach(0, a)
 	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
 	e.core.OnReplaced(func(time.Time) { go a.unplug() })
@@ -337,13 +348,16 @@ func (p *pupil) step(input int64, padding int) error {
 	if err != nil {
 		return err
 	}
-	p.stage.noteBegun(p.run, s.Number())
+	began := time.Now()
 	sum, before := []int64{0}, job.Commits()
 	AllReduce(ctx, s, g, sum, []int64{input}, Sum)
 	err = s.Commit(ctx)
 	if err == nil {
+		if s.Replayed() { // others began it, and committed it, long ago
+			began = time.Time{}
+		}
 		if number == 0 {
-			p.stage.judgeCommit(p.run, s.Number(), before, sum[0])
+			p.stage.judgeCommit(p.run, began, s.Number(), before, sum[0])
 		}
 		p.note(func() { p.sums += fmt.Sprint(sum[0], " ") })
 	}

@@ -1,0 +1,141 @@
+package braid
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+var (
+	forkSeeds = flag.Uint64("fork-seeds", 60, "how many seeds TestDrawnLaunchesLeaveOneRun tries")
+	firstFork = flag.Uint64("fork-first", 0, "the first of them")
+)
+
+// Relays are away in turn, one has a bad disk, hosts restart, and whole launches are frozen and replaced. The stage excuses no second run.
+func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
+	count := *forkSeeds
+	if testing.Short() {
+		count /= 10
+	}
+	for seed := *firstFork; seed < *firstFork+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(seed, 62))
+			perform(t, 1+r.IntN(4), 1, func(s *stage) {
+				s.setRelays(1 + r.IntN(min(8/len(s.hosts), 6)))
+				s.revision = 2
+				s.letRelaysMeet()
+				(&launcher{stage: s, Rand: r, minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
+			})
+		})
+	}
+}
+
+// launcher draws what happens to one job's name.
+type launcher struct {
+	*stage
+	*rand.Rand
+	minSites, listed int
+	current          []*pupil // by site
+	away             []bool   // by relay
+}
+
+func (l *launcher) play() {
+	site, id := mesh.Site(l.IntN(l.listed)), l.IntN(len(l.relays[0]))
+	spoil, spoilAt := func() { l.emptyDisks(site, id) }, l.IntN(10)
+	var frozen []func()
+	l.sendAway(l.drawAway())
+	l.relaunch()
+	for turn := range 8 {
+		time.Sleep(time.Duration(1+l.IntN(8)) * []time.Duration{time.Second, time.Second, 5 * time.Second}[l.IntN(3)])
+		if turn < spoilAt && l.IntN(3) == 0 {
+			spoil = l.copyDisk(site, id)
+		}
+		switch was := l.away; l.IntN(4) {
+		case 0:
+			l.sendAway(l.drawAway())
+		case 1:
+			l.restartOne()
+		default:
+			plug := l.unplugAll(l.current...)
+			frozen = append(frozen, func() { l.sendAway(was); plug() })
+			l.sendAway(l.drawAway())
+			l.relaunch()
+		}
+		if turn == spoilAt {
+			l.Log("relay", site, id, "has a bad disk")
+			spoil()
+		}
+	}
+	time.Sleep(10 * time.Second)
+	for _, wake := range frozen {
+		killAll(l.current)
+		wake()
+		time.Sleep(8 * time.Second)
+	}
+	for _, a := range l.actors {
+		a.kill()
+	}
+	l.sendAway(make([]bool, len(l.away)))
+	l.trainAll(l.job(len(l.hosts)))
+}
+
+func (l *launcher) job(sites int) JobConfig { return elasticAt("abcd"[:sites], l.minSites) }
+
+// drawAway favours the relays that were there last.
+func (l *launcher) drawAway() (away []bool) {
+	odds := l.Float64()
+	for i := range slices.Concat(l.relays...) {
+		away = append(away, l.Float64() < odds && (l.away == nil || !l.away[i]))
+	}
+	return away
+}
+
+// sendAway silences just these relays. The others now see the ends of the processes that have died.
+func (l *launcher) sendAway(away []bool) {
+	l.Log(time.Now().Format(time.TimeOnly), "away:", away)
+	l.away = away
+	for site := range l.relays {
+		l.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) { r.silent = away[site*len(l.relays[0])+int(r.Relay)] })
+	}
+	for _, a := range l.actors {
+		if a.closed.Err() != nil {
+			l.endLifeline(a)
+		}
+	}
+}
+
+// relaunch may give the hosts a cluster file from before the sites that they do not list.
+func (l *launcher) relaunch() {
+	old := l.current != nil && l.listed < len(l.hosts) && len(l.relays[0]) > 3 && l.IntN(2) == 0
+	l.Log(time.Now().Format(time.TimeOnly), "launch:", l.job(l.listed).Hosts, "MinSites", l.minSites, "old file", old)
+	l.current = nil
+	for site := range mesh.Site(l.listed) {
+		if old {
+			l.current = append(l.current, l.bootWithOldFile(site, 0, l.listed).train(l.job(l.listed), 0))
+		} else {
+			l.current = append(l.current, l.train(site, 0, l.job(l.listed)))
+		}
+	}
+}
+
+// restartOne may instead add a site to an elastic job, or have one leave.
+func (l *launcher) restartOne() {
+	site := l.IntN(min(len(l.current)+l.minSites, len(l.hosts)))
+	l.Log(time.Now().Format(time.TimeOnly), "restart:", site)
+	if site == len(l.current) {
+		l.current = append(l.current, l.train(mesh.Site(site), 0, l.job(site+1)))
+		return
+	}
+	l.crash(l.current[site])
+	if l.minSites > 0 && l.IntN(2) == 0 {
+		l.current[site] = &pupil{actor: l.boot(mesh.Site(site), 0)}
+		return
+	}
+	l.current[site] = l.train(mesh.Site(site), 0, l.job(len(l.current)))
+}

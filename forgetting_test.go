@@ -10,7 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -36,12 +35,6 @@ func (s *stage) goOnUnless(lost bool, pupils ...*pupil) {
 	}
 	for _, p := range pupils {
 		s.ends(p, ErrJobLost)
-	}
-}
-
-func (s *stage) skipIfOnlyDiskIsOld() {
-	if s.old && s.bad[0].Site == 0 {
-		s.Skip("the job hears only a relay with an old disk, which the promises assume that it does not")
 	}
 }
 
@@ -74,7 +67,6 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
-		s.skipIfOnlyDiskIsOld()
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug := old.unplug()
@@ -87,12 +79,11 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
-		s.skipIfOnlyDiskIsOld()
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug := old.unplug()
 		s.hide(s.trainAll(cfg)[0])
-		s.staysOut(old, plug, s.replacedUnlessWiped(0))
+		s.staysOut(old, plug, map[bool]error{true: ErrReplaced, false: ErrJobLost}[len(s.bad) == 0])
 	})
 }
 
@@ -115,15 +106,13 @@ func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotte
 	})
 }
 
-func TestASoleMemberWhoseOnlyRelayIsWipedWaitsForASiteThatIsDown(t *testing.T) {
+func TestASoleMemberWhoseOnlyRelayRestartsWaitsForASiteThatIsDown(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
-		if s.wipes(0) {
-			s.waits(sole, "relay 0 of b")
-			s.split()
-		}
+		s.waits(sole, "relay 0 of b")
+		s.split()
 		s.keepCommitting(sole)
 	})
 }
@@ -170,7 +159,6 @@ func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite(t *testing.T) {
-	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
 	perform(t, 1, 1, func(s *stage) {
 		s.bad = []panel.Address{{}}
 		restartBesideASleeper(s)
@@ -293,14 +281,14 @@ func TestASoleMemberNeverGoesOnBesideAnotherFounding(t *testing.T) {
 	})
 }
 
-// The founder sees what it would in a new cluster with one relay down. So it begins, and the promises' assumption is needed: see journal/limits.md.
-func TestAFounderThatHearsNoRelayWhichKnowsTheLastRunBegins(t *testing.T) {
+func TestAFounderThatHearsNoRelayWhichKnowsTheLastRunWaits(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(2)
-		s.trainAll(elasticAt("a", 1))[0].unplug()
-		s.pauseRelay(0, 1)
+		old := s.trainAll(elasticAt("a", 1))[0]
+		plug, wake := old.unplug(), s.pauseRelay(0, 1)
 		s.emptyDisks(0, 0)
-		s.trainAll(elasticAt("a", 1))
+		s.foundBeside(elasticAt("a", 1), wake).kill()
+		s.staysOut(old, plug, ErrReplaced)
 	})
 }
 
@@ -524,16 +512,13 @@ func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *te
 		"the only one that knew has left the cluster file": {
 			meanwhile: func(s *stage) { s.split(2) },
 			after:     func(s *stage, old *pupil) { s.split(1); old.list([]uint8{0}, nil, []uint8{0}) }},
-		"the only one that knows was never heard before": {
-			before:    func(s *stage) { s.split(1) },
-			meanwhile: func(s *stage) { s.split(2) },
-			after:     func(s *stage, _ *pupil) { s.split() }},
+		"the only one in reach was never heard before": {
+			before:    func(s *stage) { s.split(2) },
+			meanwhile: func(s *stage) { s.split() },
+			after:     func(s *stage, _ *pupil) { s.split(1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, 3, 1, func(s *stage) {
-				if strings.Contains(name, "has left") {
-					s.skipIfOnlyDiskIsOld()
-				}
 				cfg := elasticAt("a", 1)
 				s.letRelaysMeet()
 				if c.before != nil {
@@ -673,9 +658,10 @@ func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T)
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
 		s.stopRelays(0, 1)
 		s.stopRelays(1, 1)
-		sites := s.trainAll(cfg)
+		time.Sleep(10 * time.Second) // they leave the panel
 		sites[0].kill()
 		s.keepCommitting(sites[1], s.train(0, 0, cfg))
 	})
@@ -801,7 +787,7 @@ func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyDisk(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.stopRelays(0, 0)()
-		s.goOnUnless(s.wipes(0), sole)
+		s.ends(sole, ErrJobLost)
 	})
 }
 
@@ -813,18 +799,18 @@ func TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard(t *testing.
 		s.stopRelays(0, 0)()
 		time.Sleep(5 * time.Second)
 		s.split()
-		s.goOnUnless(s.wipes(0), sole)
+		s.goOn(sole)
 	})
 }
 
-func TestASoleMemberOutlivesItsOnlyRelayThoughASilentSiteIsTakenOut(t *testing.T) {
+func TestASoleMemberIsToldThatItIsLostIfTheSiteThatCouldVouchIsTakenOut(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
 		time.Sleep(time.Minute)
 		sole.list([]uint8{0}, nil)
-		s.goOnUnless(s.wipes(0), sole)
+		s.ends(sole, ErrJobLost)
 	})
 }
 
@@ -1038,7 +1024,7 @@ func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *test
 		time.Sleep(time.Second) // for what they have sent
 		s.stopRelays(0, 0)()
 		plug()
-		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err == nil || errors.Is(err, ErrJobLost) != (s.bad != nil) {
+		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, ErrJobLost) {
 			s.Errorf("it has joined with %v", err)
 		}
 		if _, err := jobs[1].Begin(s.within(time.Minute)); !errors.Is(err, map[bool]error{true: ErrReplaced, false: ErrJobLost}[s.bad == nil]) {

@@ -64,9 +64,6 @@ func TestAReplacedProcessCommitsNothingBesideTheClustersOnlyRelayWhoseDiskIsEmpt
 func TestAReplacedProcessOnOneSiteWaitsForARelayThatWouldKnow(t *testing.T) {
 	for name, spoil := range spoilers {
 		for _, c := range []struct{ sites, relays int }{{1, 2}, {1, 3}, {2, 1}, {2, 2}} {
-			if name == "old" && c.relays == 1 {
-				continue // an old disk that is the only voter
-			}
 			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
 				eachKind(t, c.sites, func(s *stage, minSites int) {
 					s.setRelays(c.relays)
@@ -109,11 +106,12 @@ func TestAJobOnOneSiteThatHearsOnlyARestartedRelayNamesTheSilentOne(t *testing.T
 			start := s.stopRelays(0, 1)
 			s.stopRelays(0, 0)()
 			s.waits(p, "the job: relay 1 of a")
-			if removed {
+			if removed { // with the only fence, for all that the job can tell
 				p.list([]uint8{0})
-			} else {
-				start()
+				s.ends(p, ErrJobLost)
+				return
 			}
+			start()
 			s.keepCommitting(p)
 		})
 	}

@@ -19,14 +19,24 @@ func isDoubt(err error) bool {
 	return doubt
 }
 
+// enter begins a step, and lets the other sites know, so that they may vote. An elastic job tells them only at the step's first use.
+func (s *stage) enter(job *Job) *Step {
+	step, _ := job.Begin(s.Context())
+	step.Watch()
+	return step
+}
+
 // voteThenLoseTouch has the last job vote in a step, and be cut off while the others commit it.
 func voteThenLoseTouch(s *stage, jobs []*Job, cut func(from, to mesh.Host) bool, vote func()) {
+	var steps []*Step
+	for _, job := range jobs[:len(jobs)-1] {
+		steps = append(steps, s.enter(job))
+	}
 	go vote()
 	time.Sleep(time.Second)
 	s.drop(cut)
-	together(len(jobs)-1, func(i int) {
-		step, _ := jobs[i].Begin(s.Context())
-		if err := step.Commit(s.Context()); err != nil {
+	together(len(steps), func(i int) {
+		if err := steps[i].Commit(s.Context()); err != nil {
 			s.Error(err)
 		}
 	})

@@ -40,6 +40,8 @@ func TestEachStepIsCountedOnceWhetherOrNotItsCallerAsks(t *testing.T) {
 			step.Abort("and never asks")
 		})
 		step, _ := jobs[0].Begin(s.Context())
+		s.enter(jobs[1])
+		time.Sleep(time.Second)
 		s.split(0)
 		for range 2 {
 			if err := step.Commit(s.within(time.Second)); !isDoubt(err) {

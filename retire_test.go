@@ -71,8 +71,7 @@ func TestAHostWhoseFirstHasCrashedLeavesAWillForASiteThatIsAway(t *testing.T) {
 			jobs, _ := s.joinAll(JobConfig{Name: "run", MinSites: minSites, Patience: time.Hour}, hosts...)
 			var steps []*Step
 			for _, job := range jobs {
-				step, _ := job.Begin(s.Context())
-				steps = append(steps, step)
+				steps = append(steps, s.enter(job))
 			}
 			steps[4].Seal()
 			steps[5].Seal()

@@ -445,6 +445,9 @@ func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
 		cfg, hosts := elasticAt("abcd", 2), []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0), s.boot(3, 0)}
 		jobs, _ := s.joinAll(cfg, hosts...)
 		jobs[3].Close()
+		s.enter(jobs[1])
+		s.enter(jobs[2])
+		time.Sleep(time.Second)
 		for _, a := range hosts[1:] {
 			a.kill()
 		}

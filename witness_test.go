@@ -383,7 +383,7 @@ func TestAJobWaitsForRelaysThatRememberAndHaveLeftTheCluster(t *testing.T) {
 
 func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
-		s.setRelays(2)
+		s.setRelays(4)
 		cfg := elasticAt("a", 1)
 		last := s.trainAll(cfg)[0]
 		last.joined().Close()
@@ -395,7 +395,7 @@ func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 		next := s.trainAll(cfg)[0]
 		resume()
 		s.keepCommitting(next)
-		s.stopRelays(0, 0)
+		s.stopRelays(0, 0, 2, 3)
 		s.keepCommitting(next)
 	})
 }

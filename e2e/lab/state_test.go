@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -119,22 +119,65 @@ func TestAfterAPowerLossARelaunchStartsAndNoOldProcessCommits(t *testing.T) {
 				old[i].signal(syscall.SIGCONT)
 			}
 			powerOn()
-			var deeds []deed
-			for _, trainer := range old {
-				eventually(t, "an old process stops", func() bool { return trainer.last().Error != "" })
-				deeds = append(deeds, trainer.deeds()...)
-			}
-			for _, d := range deeds {
-				// A step that one of them had begun may have passed its check at both sites, before the relaunch.
-				wasOpen := slices.ContainsFunc(deeds, func(other deed) bool {
-					return other.Step == d.Step && !other.Began.IsZero() && other.Began.Before(woken)
-				})
-				if (d.Error == "" && !wasOpen) || (d.Error != "" && !d.Replaced) {
-					t.Fatalf("an old process, woken at %v, recorded %+v; both recorded %+v", woken, d, deeds)
-				}
-			}
+			stayOut(woken, old...)
 			goOn(l.launch(p)...)
 			goOn(load...)
+		})
+	}
+}
+
+// stayOut fails unless old processes are told that they were replaced, and none commits a step that it began after waking.
+func stayOut(woken time.Time, old ...trainer) {
+	for _, trainer := range old {
+		t := trainer.lab.t
+		t.Helper()
+		eventually(t, "an old process stops", func() bool {
+			stopped := false
+			for _, d := range trainer.deeds() {
+				stopped = d.Error != ""
+				if (!stopped && d.Began.After(woken)) || (stopped && !d.Replaced) {
+					t.Fatalf("an old process, woken at %v, recorded %+v", woken, d)
+				}
+			}
+			return stopped
+		})
+	}
+}
+
+// No disk is bad. But if each launch took the relays that happen to be there, the two would share none.
+func TestRelaysThatAreAwayInTurnLeaveOneRun(t *testing.T) {
+	t.Parallel()
+	for name, minSites := range map[string]int{"fixed": 0, "elastic": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, p := startPair(t), plan{Job: onHosts(0, minSites)}
+			launchWithout := func(bringBack func()) []trainer {
+				trainers := l.launch(p)
+				time.Sleep(10 * time.Second)
+				if trainers[0].last().PID == 0 {
+					bringBack()
+				}
+				goOn(trainers...)
+				return trainers
+			}
+			startFirsts := sync.OnceFunc(l.strike(scenario.Kill, "relay/a/0", "relay/b/0"))
+			old := launchWithout(startFirsts)
+			for _, trainer := range old {
+				trainer.signal(syscall.SIGSTOP)
+			}
+			startSeconds := sync.OnceFunc(l.strike(scenario.Kill, "relay/a/1", "relay/b/1"))
+			startFirsts()
+			time.Sleep(2 * time.Second) // until then the relays say that the hosts are taken
+			for _, trainer := range launchWithout(startSeconds) {
+				trainer.signal(syscall.SIGKILL)
+			}
+			l.strike(scenario.Kill, "relay/a/0", "relay/b/0")
+			startSeconds()
+			woken := time.Now()
+			for _, trainer := range old {
+				trainer.signal(syscall.SIGCONT)
+			}
+			stayOut(woken, old...)
 		})
 	}
 }

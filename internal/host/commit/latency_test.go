@@ -39,7 +39,7 @@ func (w *world) timeCommit(match func(site int) bool) time.Duration {
 // better: Seoul must hear that three others hold its vote, and the third nearest
 // is Virginia.
 func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
-	limit := roundTrips[5][1]*time.Millisecond + 2*lan
+	limit := roundTrips[5][1]*time.Millisecond + 3*lan
 	w := joined(t, 2, 2, 2, 2, 2, 2)
 	w.route = worldwide
 	check := func(last any, took time.Duration) {
@@ -48,8 +48,10 @@ func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
 			t.Errorf("that is over %v", limit)
 		}
 	}
+	w.openAll()
 	check("all", w.timeCommit(func(int) bool { return true }))
 	for last := range w.hosts {
+		w.openAll()
 		w.each(func(n *node) {
 			if n.site != last {
 				w.vote(n)
@@ -62,6 +64,7 @@ func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
 		const steps = 200
 		var total time.Duration
 		for range steps {
+			w.openAll()
 			step, lastVote := w.nodes[0].Next(), w.now
 			for site := range w.hosts {
 				wait := time.Duration(w.rand.Int64N(int64(spread)))

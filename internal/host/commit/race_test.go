@@ -188,6 +188,7 @@ func TestMajorityWithARestartedSiteWaitsOnAVotedStep(t *testing.T) {
 	w := joined(t, 1, 1, 1)
 	w.commitOne()
 	c := w.at(2, 0)
+	w.openAll()
 	w.route = dropping(func(from, to *node) bool { return to == c && from.site != c.site })
 	w.each(w.vote)
 	w.await("a commit", time.Second, func(n *node) bool { return n == c || knows(1)(n) })

@@ -30,8 +30,9 @@ func (w *world) voteExcept(skip *node) {
 func TestCommitTakesTwoWideDelays(t *testing.T) {
 	eachLayout(t, 1, func(t *testing.T, w *world) {
 		for step := range uint64(3) {
+			w.openAll()
 			w.each(w.vote)
-			w.expect(step, 2*wan+2*lan, 0, 0)
+			w.expect(step, 2*wan+3*lan, 0, 0) // one of those is to the relays and back
 		}
 		w.await("all to settle", wan+lan, (*node).Settled)
 	})
@@ -288,6 +289,7 @@ func TestASiteCutOffJustBeforeItsVoteIsCalledSilent(t *testing.T) {
 // Every vote has reached some site, but no site has them all.
 func TestAStepEndsThoughNoSiteIsLate(t *testing.T) {
 	w := joined(t, 1, 1, 1, 1)
+	w.openAll()
 	w.route = dropping(func(from, to *node) bool { return from.site == (to.site+1)%4 })
 	w.each(w.vote)
 	w.pass(100 * time.Millisecond)
@@ -441,6 +443,7 @@ func TestQuickRestartAbortsOneStep(t *testing.T) {
 func TestKilledAfterVotingLearnsTheCommit(t *testing.T) {
 	eachVictim(t, func(t *testing.T, w *world, victim *node) {
 		slow := w.at(1, 0)
+		w.openAll()
 		w.voteExcept(slow)
 		w.pass(2 * wan)
 		w.start(victim)
@@ -456,6 +459,7 @@ func TestKilledAfterVotingLearnsTheCommit(t *testing.T) {
 
 func TestHostsLearnWithoutTheirDelegate(t *testing.T) {
 	w := joined(t, 3, 1, 1)
+	w.openAll()
 	w.each(w.vote)
 	w.pass(wan / 2)
 	w.kill(w.at(0, 0))
@@ -479,6 +483,7 @@ func TestMajorityRestartsBetweenSteps(t *testing.T) {
 
 func TestMajorityForgetsAVotedStep(t *testing.T) {
 	w := joined(t, 2, 2, 2)
+	w.openAll()
 	w.amnesia, w.route = true, isolating(2)
 	w.each(w.vote)
 	w.pass(wan)

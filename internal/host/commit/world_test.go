@@ -261,6 +261,12 @@ func (w *world) observe(n *node) {
 
 func (w *world) open(n *node) { w.run(n, func() { n.Open(w.now, n.Next()) }) }
 
+// openAll has every host begin the step, and every site hear of that, so that a site may vote as soon as its hosts have.
+func (w *world) openAll() {
+	w.each(w.open)
+	w.pass(2 * wan)
+}
+
 // expire has a node's deadline pass, and notes which sites may not be called late for it.
 func (w *world) expire(n *node) {
 	key := attempt{n.view.id, n.Next()}

@@ -21,7 +21,7 @@ func TestAnOutcomeIsOwedUntilItIsHeardHoweverManyJobsCloseSince(t *testing.T) {
 					o.step()
 				}
 			}
-			steps[2].Seal(o.now)
+			o.voteLast(steps)
 			wait(time.Second)
 			o.cut = mesh.SetOf(2)
 			o.commit(steps[:2])
@@ -80,10 +80,18 @@ func TestAnAbortThatWasAskedForInAnOutageIsHeardAfterTheJobHasClosed(t *testing.
 	}
 }
 
+// voteLast has only the last site vote, once it knows that the others are in the step.
+func (o *overlay) voteLast(steps []*collective.Step) {
+	for _, s := range steps[:len(steps)-1] {
+		s.Watch(o.now)
+	}
+	steps[len(steps)-1].Seal(o.now)
+}
+
 // bequeath has site 2 vote and be cut off, and the others commit and end. It returns its step, and what they left.
 func (o *overlay) bequeath(cfg collective.JobConfig) (*collective.Step, []mesh.Will) {
 	jobs, steps := o.beginJob(cfg)
-	steps[2].Seal(o.now)
+	o.voteLast(steps)
 	o.wait(time.Second)
 	o.cut = mesh.SetOf(2)
 	o.commit(steps[:2])
@@ -156,7 +164,7 @@ func TestAWillEndsADoubtInAnElasticJob(t *testing.T) {
 func (o *overlay) bequeathElastic(minSites int, votes bool, end func(*collective.Job)) (*collective.Job, *collective.Step) {
 	jobs, steps := o.beginJob(collective.JobConfig{MinSites: minSites})
 	if votes {
-		steps[2].Seal(o.now)
+		o.voteLast(steps)
 	}
 	o.wait(time.Second)
 	o.cut = mesh.SetOf(2)
@@ -371,7 +379,7 @@ func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
 func TestASiteThatWasLeftOutHasAWillFromMembersThatNeverHeardItAndHaveRunOtherJobs(t *testing.T) {
 	o := newOverlay(t, 3)
 	jobs, steps := o.beginJob(collective.JobConfig{MinSites: 1})
-	steps[2].Seal(o.now)
+	o.voteLast(steps)
 	o.wait(time.Second)
 	o.cut = mesh.SetOf(2)
 	o.commit(steps[:2])

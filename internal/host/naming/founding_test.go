@@ -185,7 +185,7 @@ func TestFoundersSayThatEveryStoreIsFull(t *testing.T) {
 }
 
 func TestElasticFoundersLeaveTheClaimOfASiteThatComesLate(t *testing.T) {
-	w := newWorld(t, 2, 1)
+	w := newWorld(t, 2, 4) // with fewer, each site claims at the other too
 	late := w.launch(true, 0, 1)
 	late.paused = mesh.SetOf(0)
 	w.run(time.Second)

@@ -167,7 +167,7 @@ func TestAnEmptyDiskPullsFactsAndNoVotes(t *testing.T) {
 	o := newOffice(t, 2, 1, 1)
 	wiped, sibling, far, gone := o.clerks[0], o.clerks[1], o.clerks[2], o.clerks[3]
 	elastic := func(q Question) Question { q.Elastic = true; return q }
-	want := map[int]Standing{1: Open, 2: Fenced, 3: Open, 4: Open, 5: Unknown, 6: Closed, 7: Ended, 8: Unknown}
+	want := map[int]Standing{1: Open, 2: Fenced, 3: Open, 4: Open, 5: Closed, 6: Closed, 7: Ended, 8: Open}
 	listed := wiped.ask(ballot(Accept, 1, view(1, 0))).Voter
 	sibling.ask(ballot(Accept, 1, view(1, 0)))
 	sibling.ask(ask(Fence, 2, view(1, 0)))

@@ -64,6 +64,13 @@ func (s *stage) failDisks(err error, site mesh.Site, ids ...int) {
 	s.eachRelay(site, ids, func(r *stagedRelay) { r.disk.Fault = err })
 }
 
+// refuseUnlisted has hosts hear only the relays in their own cluster files, as if their relays had the same.
+func (s *stage) refuseUnlisted() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.strict = true
+}
+
 // endLifeline has the relays of a process's site see it end.
 func (s *stage) endLifeline(a *actor) {
 	s.eachRelay(a.core.Self().Site, nil, func(r *stagedRelay) {
@@ -201,10 +208,14 @@ func (a *actor) ask(f *wire.Frame) {
 	reply := func(_ time.Time, answer panel.Answer) {
 		time.AfterFunc(delayBetween(from.Site, to), func() {
 			s.mu.Lock()
-			unplugged := a.unplugged
+			unplugged, strict := a.unplugged, s.strict
 			s.mu.Unlock()
 			if !unplugged {
-				a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, answer.Frame(f.Back())) })
+				a.driver.Do(func(now time.Time) {
+					if !strict || slices.Contains(a.core.RelaysOf(to), answer.Voter.Relay) {
+						a.core.FromRelay(now, 0, answer.Frame(f.Back()))
+					}
+				})
 			}
 		})
 	}

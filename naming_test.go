@@ -263,3 +263,78 @@ func TestALaunchThatSleptInJoinLeavesItsSuccessorAloneWhileThatRuns(t *testing.T
 		}
 	}
 }
+
+func TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		for _, relaunched := range []bool{!closed, true} {
+			onStage(t, 3, 2, func(s *stage) {
+				cfg := elasticAt("abc", 2)
+				sites := s.trainAll(cfg)
+				next := JobConfig{Name: cfg.Name, MinSites: 2, Hosts: map[string][]int{"a": {0}, "b": {0}, "c": {0, 1}}}
+				back := next
+				back.Founding = sites[2].joined().Founding()
+				sites[2].kill()
+				s.goOn(sites[:2]...)
+				for site, p := range sites[:2] {
+					if closed {
+						p.joined().Close()
+					}
+					p.kill()
+					if relaunched {
+						time.AfterFunc(2*time.Second, func() { s.train(mesh.Site(site), 0, next) })
+					}
+				}
+				for _, p := range []*pupil{s.train(2, 0, back), s.train(2, 1, back)} {
+					s.ends(p, ErrJobLost)
+					if p.joined() != nil {
+						s.Errorf("it has joined: %v", p)
+					}
+				}
+			})
+		}
+	}
+}
+
+// The old process at b still checks at a's relay, but is no rival of a's new host.
+func TestALaunchThatBeginsBeforeItsRelayIsNotTakenForAReplacedOne(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		old := s.trainAll(elasticAt("ab", 0))
+		start := s.stopRelays(0)
+		old[0].kill()
+		cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0}, "b": {1}}}
+		next := []*pupil{s.train(0, 0, cfg), s.train(1, 1, cfg)}
+		time.Sleep(2 * time.Second)
+		start()
+		s.goOn(next...)
+		s.ends(old[1], ErrReplaced)
+	})
+}
+
+func TestAJobOutlivesARestartWhileOnlyOneSiteHasHeardOfItsNewRelays(t *testing.T) {
+	eachKind(t, 3, func(s *stage, minSites int) {
+		s.setRelays(6)
+		var pupils []*pupil
+		var starts []func()
+		for site := range mesh.Site(3) {
+			starts = append(starts, s.stopRelays(site, 1, 2, 3, 4, 5))
+			host := s.boot(site, 0)
+			host.list([]uint8{0}, []uint8{0}, []uint8{0})
+			pupils = append(pupils, host.train(elasticAt("abc", 3*minSites), 0))
+		}
+		s.goOn(pupils...)
+		s.refuseUnlisted()
+		pupils[1].list([]uint8{0}, []uint8{0, 1, 2, 3, 4, 5}, []uint8{0})
+		starts[1]()
+		time.Sleep(10 * time.Second)
+		s.stopRelays(2, 0)()
+		s.goOn(pupils...)
+	})
+}
+
+func TestEveryFounderNamesTheRelaysThatOneWaitsFor(t *testing.T) {
+	eachKind(t, 2, func(s *stage, minSites int) {
+		s.setRelays(4)
+		s.stopRelays(1, 2, 3)
+		s.waits(s.launch(elasticAt("ab", minSites))[0], "relay 2 of b, relay 3 of b")
+	})
+}

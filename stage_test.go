@@ -38,6 +38,7 @@ type stage struct {
 	relays    [][]*stagedRelay // by site and id
 	lives     uint64           // that they have begun
 	restarted []panel.Address
+	strict    bool // see refuseUnlisted
 	annals
 }
 

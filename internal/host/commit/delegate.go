@@ -305,6 +305,9 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 }
 
 func (d *delegate) localSuspect() Fault {
+	if d.awaited.exists() && !d.host.Knows() {
+		return d.awaited
+	}
 	s, h := d.straggler()
 	if s == finished {
 		return d.host.views.checkWait(&d.host.cfg.Config).or(s.fault(h))
@@ -330,6 +333,11 @@ func (d *delegate) suspect() Fault {
 	for _, c := range e.post.contacts() {
 		if !e.post.hears(c) {
 			return absent.fault(c.host)
+		}
+	}
+	for _, c := range e.post.remotes {
+		if !e.Knows() && c.latest.suspect.Cause == Silent { // another founder waits for relays
+			return c.latest.suspect
 		}
 	}
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}

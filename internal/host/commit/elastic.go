@@ -31,7 +31,7 @@ type ElasticConfig struct {
 	Firsts []mesh.Host
 	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
 	Previous struct{ Founding, Next uint64 }
-	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending.
+	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending, and in no other.
 	Founding uint64
 	// Knock, if set, is Send for a question to a host that may well be idle.
 	Knock func(to mesh.Host, msg []byte)
@@ -482,6 +482,9 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	case e.Knows():
 	case n.failure.ofSettings() && !n.vacant:
 		e.failure = n.failure
+		return
+	case fromDelegate && e.cameForAnother(n) && !n.leaving && (n.record.exists() || n.failure == lost):
+		e.failure = lost
 		return
 	case n.leaving || n.failure != healthy:
 		return // a job that is ending must not pass its past to a new one of the same name

@@ -120,13 +120,18 @@ func (e *Elastic) closing(n *notice) bool {
 	return r.job == last.Founding && !r.sites().Has(e.cfg.Self.Site) && (r.steps.next <= last.Next || r.steps.lastFault(0).finishes())
 }
 
+// cameForAnother reports whether this host has come back for a job, and a notice is not of that.
+func (e *Elastic) cameForAnother(n *notice) bool {
+	return e.cfg.Founding != 0 && n.record.job != e.cfg.Founding
+}
+
 func (e *Elastic) ownFirst() mesh.Host { return e.cfg.Firsts[e.cfg.position()] }
 
 // believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
 // decide, it may be left over from before a later founding, whose members get time to be heard.
 func (d *delegate) believes(n *notice) bool {
 	p := d.host.post
-	if d.founding.Quit(n.run) {
+	if d.founding.Quit(n.run) || d.host.cameForAnother(n) {
 		return false
 	}
 	if !d.hesitates() {
@@ -174,6 +179,10 @@ func (e *Elastic) meetFounding(n *notice) {
 func (d *delegate) found() bool {
 	e := d.host
 	first, words := d.firstRecord()
+	if e.cfg.Founding != 0 {
+		d.seekOwnJob(first.exists())
+		return false
+	}
 	run, whole, done := d.founding.Advance(e.post.now, first.draft(), words)
 	d.site.word, d.awaited = d.founding.Word(), e.cfg.faultOf(d.founding.Wait())
 	if d.founding.Replaced() {
@@ -183,6 +192,21 @@ func (d *delegate) found() bool {
 		d.unasked = e.strangers()
 	}
 	return done && e.learn(run, whole)
+}
+
+// seekOwnJob gives up the job that this host has come back for, once the relays have no open run of it, or its hosts are all ready to found the next.
+// Those that still know of it first get their time to say how it ended.
+func (d *delegate) seekOwnJob(othersWouldFound bool) {
+	e := d.host
+	answered, vacant := d.founding.Search(e.post.now)
+	open := slices.ContainsFunc(d.founding.Running(), func(v panel.View) bool {
+		r, err := wire.Decode[record](v.State)
+		return err == nil && r.job == e.cfg.Founding
+	})
+	d.awaited = e.cfg.faultOf(d.founding.Wait())
+	if answered && (!open || (vacant && othersWouldFound)) && e.post.presence.lasted(d.roll.began) >= askTime {
+		e.failure = lost
+	}
 }
 
 // firstRecord returns the one that the founders' offers add up to, if all are there, and what each has said.

@@ -116,8 +116,19 @@ func (g *gathering) suspect() Fault {
 			return Fault{p.host.Site, Late, "a host has not joined"}
 		}
 	}
-	if f := g.cfg.faultOf(g.founding.Wait()); f.exists() && g.isFounder {
-		return f
+	f := g.foundingWait()
+	for _, p := range g.remotes {
+		if p != nil && g.isFounder {
+			f = f.or(p.state.suspect)
+		}
 	}
-	return finished.fault(g.cfg.Self)
+	return f.or(finished.fault(g.cfg.Self))
+}
+
+// foundingWait returns the relays that this delegate waits for, if it is founding a run.
+func (g *gathering) foundingWait() Fault {
+	if !g.isFounder {
+		return Fault{}
+	}
+	return g.cfg.faultOf(g.founding.Wait())
 }

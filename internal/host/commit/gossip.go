@@ -221,6 +221,8 @@ func (m *Member) gossipWide() {
 			e := envelope{echo: p.incarnation}
 			if m.inView() {
 				e.suspect = m.round.localSuspect()
+			} else if !m.hasJoined {
+				e.suspect = m.gathering.foundingWait()
 			}
 			m.send(p.host, e, m.wide, r.wholeFor(p.state))
 		}

@@ -1,7 +1,6 @@
 package naming
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +62,7 @@ type Founding struct {
 // attempt is the state of a founding under one id.
 type attempt struct {
 	claim    *survey
-	granted  map[relay]candidate
+	granted  grants
 	refusal  panel.Refusal
 	endings  map[panel.RunID]*ending
 	store    asker
@@ -143,6 +142,15 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 	return f.word.Run, first, !f.cfg.Elastic || all(stored)
 }
 
+// Search is Advance for a delegate that may only join a run. It reports whether so many relays have answered that
+// Running lacks none, and whether founders could end those that it has.
+func (f *Founding) Search(now time.Time) (answered, vacant bool) {
+	f.search.tick(now)
+	missing := f.cfg.lackOfRegistrars(f.search.look.complete.has)
+	f.wait, f.due = awaitRelays("the job is found", missing).or(f.search.lack(0)), f.search.look.due
+	return len(missing) == 0, !f.wait.Exists()
+}
+
 // begin starts afresh if the draft and the words give the run another id.
 func (f *Founding) begin(draft panel.View, words []Word, own int) {
 	words[own] = f.word
@@ -152,7 +160,7 @@ func (f *Founding) begin(draft panel.View, words []Word, own int) {
 	}
 	if run != f.word.Run {
 		f.word = Word{Attempt: words[own].Attempt, Run: run}
-		f.attempt = attempt{granted: map[relay]candidate{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
+		f.attempt = attempt{granted: grants{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
 		f.vigil = vigil{asker: asker{cfg: &f.cfg, id: f.newAsker()}, checks: map[checkedAt]uint32{}}
 		f.search.firsts = draft.Firsts
 		f.search.renew(f.newAsker())
@@ -189,8 +197,7 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 		revision, _ := f.cfg.Cluster.Revisions()
 		f.claim = newSurvey(&f.cfg, f.newAsker(), panel.Claim, f.word.Run, panel.View{Firsts: draft.Firsts, Seats: draft.Seats, Revision: revision})
 	}
-	own := slices.DeleteFunc(slices.Collect(maps.Values(f.granted)), func(c candidate) bool { return c.Site != site })
-	missing := f.cfg.lackOfClaim(func(r relay) bool { _, ok := f.granted[r]; return ok })
+	own, missing := f.granted.at(site), f.cfg.lackOfClaim(f.granted)
 	if len(own) == 0 { // it needs a voter too
 		missing = f.cfg.relaysOf(mesh.SetOf(site))
 	}
@@ -276,7 +283,7 @@ func (f *Founding) Answered(a *panel.Answer) bool {
 		return true
 	case f.claim != nil && f.claim.takes(a):
 		if f.claim.take(a, f.search.found) && a.Refusal == panel.Granted {
-			f.granted[relayOf(a.Voter)] = candidate{a.Voter, a.Unfit}
+			f.granted.note(a, f.claim.number)
 		}
 		f.refusal = max(f.refusal, a.Refusal)
 	case f.store.cfg != nil && f.store.takes(a):

@@ -169,7 +169,9 @@ func (k *Keeper) Tick(now time.Time) {
 		}
 		sites |= k.needed()
 	}
-	k.ask(sites, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp()})
+	own, seated := mesh.SetOf(k.cfg.site()), slices.ContainsFunc(k.view.Seats, func(s panel.Seat) bool { return s.Delegate == k.cfg.Self })
+	k.ask(own, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp(), Uncounted: !seated})
+	k.ask(sites&^own, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp(), Uncounted: true})
 }
 
 // needed returns the other sites whose answers the job may have to wait for.

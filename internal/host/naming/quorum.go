@@ -52,26 +52,34 @@ func (c *Config) borrow(sites mesh.SiteSet, count int) (relays []relay) {
 }
 
 // witnesses returns the relays of a view's sites, and its vouchers.
-func (c *Config) witnesses(v panel.View) []relay { return append(c.relaysOf(v.Sites()), c.vouchersOf(v)...) }
-
-// registrars returns the relays at which a site's founder claims a name. Three could bear no more faults than two, so no third is borrowed.
-func (c *Config) registrars(site mesh.Site) []relay {
-	own := c.relaysOf(mesh.SetOf(site))
-	all := append(own, c.borrow(mesh.SetOf(site), leastWitnesses-len(own))...)
-	if len(all) < leastWitnesses {
-		return all[:min(len(all), max(len(own), 2))]
-	}
-	return all
+func (c *Config) witnesses(v panel.View) []relay {
+	return append(c.relaysOf(v.Sites()), c.vouchersOf(v)...)
 }
 
-// lackOfClaim returns the registrars that have yet to grant a claim, unless enough have: over half, and so many that any two claims share two.
-func (c *Config) lackOfClaim(granted func(relay) bool) []relay {
+// registrars returns the relays at which a site's founder claims a name.
+func (c *Config) registrars(site mesh.Site) []relay {
+	own := c.relaysOf(mesh.SetOf(site))
+	return append(own, c.borrow(mesh.SetOf(site), leastWitnesses-len(own))...)
+}
+
+// lackOfRegistrars returns those that have yet to answer, unless so many have that any two such sets share two.
+func (c *Config) lackOfRegistrars(answered func(relay) bool) []relay {
 	all := c.registrars(c.site())
-	missing := without(all, granted)
+	missing := without(all, answered)
 	if len(all)-len(missing) >= (len(all)+3)/2 {
 		return nil
 	}
 	return missing
+}
+
+// lackOfClaim is lackOfRegistrars for a claim. Of three, two will do if neither can lack one that it has granted:
+// each has caught up with both others, and they have held this one at the same moment.
+func (c *Config) lackOfClaim(g grants) []relay {
+	all := c.registrars(c.site())
+	if len(all) == 3 && len(without(all, func(r relay) bool { return g.standsFor(r, all) })) <= 1 {
+		return nil
+	}
+	return c.lackOfRegistrars(g.has)
 }
 
 // movable reports whether a view's panel could come to leave out one of its sites' relays.

@@ -42,7 +42,7 @@ func (s *search) tick(now time.Time) {
 		return
 	}
 	for _, r := range s.runs() { // a relay that has missed a run's end goes on naming it
-		if len(s.occupied(r)) > 0 {
+		if running(r) != nil {
 			s.look.ask(sites, panel.Read, r.Run, panel.Question{})
 		}
 	}

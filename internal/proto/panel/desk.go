@@ -81,8 +81,10 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 		return
 	}
 	if s, known := d.recall(q.Run); known && q.Verb == Check {
-		s.checks++
-		d.remember(q.Run, s)
+		if !q.Uncounted {
+			s.checks++
+			d.remember(q.Run, s)
+		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
 		answer.Voter.Copy = s.copy
 		reply(now, d.signed(now, answer))
@@ -101,6 +103,9 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 
 func (d *Desk) signed(now time.Time, a Answer) Answer {
 	a.Unfit, a.Unsaved, a.CatchingUp = d.Health(now).Unfit(), d.health.Fault != nil, d.CatchingUp(now)
+	if a.Verb == Claim {
+		a.Sources = d.sources()
+	}
 	return a
 }
 

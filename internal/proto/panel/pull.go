@@ -111,6 +111,16 @@ func (d *Desk) HasPulled(site mesh.Site) bool {
 	return int(site) < len(d.catching) && len(d.catching[site].sources) > 0
 }
 
+// sources returns some of the relays that this life has had everything from.
+func (d *Desk) sources() (relays []Address) {
+	for site, c := range d.catching {
+		for _, id := range c.sources[:min(len(c.sources), mostNamedSources-len(relays))] {
+			relays = append(relays, Address{mesh.Site(site), id})
+		}
+	}
+	return relays
+}
+
 // untried returns the relays of a site that are in reach, and have yet to be pulled from.
 func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
 	return slices.DeleteFunc(slices.Clone(peers.InReach(now, site)), func(id uint8) bool {
@@ -121,7 +131,9 @@ func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
 // pull asks a site for a page, if that is due.
 func (d *Desk) pull(now time.Time, site mesh.Site, peers Peers) {
 	c := d.catching[site]
-	if c.done || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
+	// In a cluster of three, founders trust a relay only once it has pulled from both others.
+	enough := c.done && c.tries == 0 && (!d.caughtUp || len(d.sources()) > 1)
+	if enough || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
 		return
 	}
 	c.vacant = !peers.Listed(site)

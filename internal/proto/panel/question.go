@@ -58,6 +58,7 @@ type Question struct {
 	Gone      []Process `most:"64"` // with any verb from Claim to Fence
 	Stamp     Stamp     // the asker's, for Check
 	After     RunID     // for Look and Claim: only runs whose ids are higher
+	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
 }
 
 // IsFor reports whether a relay is asked.
@@ -102,11 +103,13 @@ type Answer struct {
 	Unsaved    bool         // its disk cannot be written, so a restart may undo this answer: see Acceptor
 	CatchingUp bool         // it has just started, and has yet to pull from those that are in reach
 	Pulled     mesh.SiteSet // the sites that this disk has ever pulled from, or a sibling had when it was copied
-	Checks     uint32       // with Read: rises while the run's hosts ask how it stands
+	Checks     uint32       // with Read: rises while the run's delegate at this site asks how it stands
+
+	Sources []Address `since:"3" most:"8"` // with Claim: relays from which this life has pulled every run
 }
 
-// mostRecords is the tag on Answer.Records.
-const mostRecords = 64
+// These are the tags on Answer.Records and Answer.Sources.
+const mostRecords, mostNamedSources = 64, 8
 
 // Record returns the record of the run that was asked about, if the answer has it.
 func (a *Answer) Record() (r Record, ok bool) {

@@ -220,7 +220,7 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	}
 	members := latest.elastic.Members()
 	beheaded := j.beheaded(p, members)
-	if j.world.mayHaveLostCopies(members, p.pace.steady()) && j.mustChangeView(p, members) {
+	if j.world.onlyRelayRestarted(p.pace.steady()) || (j.world.mayHaveLostCopies(members, p.pace.steady()) && j.mustChangeView(p, members)) {
 		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {

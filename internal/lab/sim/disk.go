@@ -96,7 +96,7 @@ var errDiskFull = errors.New("no space left on device")
 // remount gives a relay that restarts the disk that it is due.
 func (w *world) remount(m *machine) {
 	if m.disk.failed { // it may have answered from memory
-		m.vitals.spoilt, m.vitals.old, m.disk.failed = w.now, true, m.disk.cached.Fault != nil
+		m.vitals.spoilt, m.disk.failed = w.now, m.disk.cached.Fault != nil
 	}
 	if w.spoil == nil {
 		return
@@ -104,7 +104,7 @@ func (w *world) remount(m *machine) {
 	if contents, spoilt := w.spoil(m); spoilt {
 		w.logf("%v has a disk from after %d syncs, of %d", m, contents.Syncs, m.disk.synced.Syncs)
 		m.disk.load(contents)
-		m.vitals.spoilt, m.vitals.old = w.now, m.vitals.old || contents.Syncs > 0
+		m.vitals.spoilt = w.now
 	}
 }
 

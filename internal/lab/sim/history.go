@@ -29,10 +29,9 @@ type history struct {
 	id       uint64
 	launched time.Duration // when a founder started
 	founded  time.Duration
-	members  mesh.SiteSet             // in its last commit
-	begun    map[uint64]time.Duration // when each step first was, at any host
+	members  mesh.SiteSet // in its last commit
 	outcomes map[uint64]told
-	latest   time.Duration              // when the last step that committed was begun
+	latest   time.Duration              // when any host last began a step that committed
 	known    map[*machine]time.Duration // when each relay was last sure to have its record
 	missed   []*history                 // earlier runs, which its founders may have heard nothing of
 }
@@ -50,7 +49,7 @@ func (n *name) joined(p *pupil) *history {
 		return n.runs[i]
 	}
 	h := &history{id: id, launched: p.born, founded: n.world.now, latest: never,
-		begun: map[uint64]time.Duration{}, outcomes: map[uint64]told{}, known: map[*machine]time.Duration{}}
+		outcomes: map[uint64]told{}, known: map[*machine]time.Duration{}}
 	h.missed = slices.DeleteFunc(slices.Clone(n.runs), func(old *history) bool { return n.mustHearOf(old, p) })
 	n.world.logf("%v has founded run %x, and may have missed %d of %d others", p.process, id, len(h.missed), len(n.runs))
 	n.runs = append(n.runs, h)
@@ -59,7 +58,7 @@ func (n *name) joined(p *pupil) *history {
 
 // witness judges an outcome.
 func (n *name) witness(p *pupil, s *collective.Step, outcome told) {
-	w, h, step, members := n.world, p.history, s.Number(), s.Members()
+	w, h, step := n.world, p.history, s.Number()
 	w.logf("%v: run %x: step %d: %+v", p.process, h.id, step, outcome)
 	if first, seen := h.outcomes[step]; seen {
 		if first != outcome {
@@ -73,10 +72,14 @@ func (n *name) witness(p *pupil, s *collective.Step, outcome told) {
 		}
 	}
 	h.outcomes[step] = outcome
-	if !outcome.committed {
-		return
+}
+
+// judgeOverlap takes in that a step has committed, in which a pupil took part.
+func (n *name) judgeOverlap(p *pupil, s *collective.Step) {
+	w, h, step := n.world, p.history, s.Number()
+	if p.began > h.latest {
+		h.latest, h.members = p.began, s.Members()
 	}
-	h.latest, h.members = max(h.latest, h.begun[step]), members
 	for _, other := range n.runs {
 		if other != h && h.latest > other.founded && other.latest > h.founded && !n.mayOverlap(h, other) && !n.mayOverlap(other, h) {
 			w.violate("two runs: %v has committed step %d of run %x, though run %x was founded before that began", p.process, step, h.id, other.id)
@@ -178,9 +181,6 @@ func (p *pupil) begin() {
 	if e := p.core.Elastic(); e != nil {
 		p.before = e.Applied()
 	}
-	if _, seen := p.history.begun[p.step.Number()]; !seen {
-		p.history.begun[p.step.Number()] = p.world.now
-	}
 	if p.id == 0 {
 		input := binary.LittleEndian.AppendUint64(nil, uint64(p.host.core.Process()))
 		p.step.Submit(p.now(), 0, collective.Spec{Kind: collective.AllReduce, Type: tensor.I64, Size: len(input)}, p.sum[:], input, func() {})
@@ -199,6 +199,7 @@ func (p *pupil) conclude(o commit.Outcome) {
 		p.name.witness(p, s, told{})
 	}
 	if o.Committed && !s.Replayed() {
+		p.name.judgeOverlap(p, s)
 		p.name.noteKnown(p)
 		if w.calm && s.Members() == mesh.SiteSet(1)<<p.sites-1 {
 			p.together++

@@ -89,9 +89,10 @@ func (j *job) sites() (sites mesh.SiteSet) {
 	return sites
 }
 
-// mayBeLost reports whether most delegates have restarted, or most copies have gone and some host has restarted or the cluster has no other site.
+// mayBeLost reports whether most delegates have restarted, or the cluster's only relay; or most copies have gone and some host has restarted or the cluster has no other site.
 func (j *job) mayBeLost() bool {
-	return j.mostDelegatesRestarted() || ((j.someHostRestarted() || len(j.world.relays) == 1) && j.world.mayHaveLostCopies(j.sites(), j.pace.steady()))
+	return j.mostDelegatesRestarted() || j.world.onlyRelayRestarted(j.pace.steady()) ||
+		((j.someHostRestarted() || len(j.world.relays) == 1) && j.world.mayHaveLostCopies(j.sites(), j.pace.steady()))
 }
 
 func (j *job) someHostRestarted() bool {

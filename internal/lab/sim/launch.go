@@ -168,8 +168,7 @@ func (n *name) pending() error {
 	return nil
 }
 
-// The promise has limits: founders that hear no relay which knows the old run, two bad disks, and an old disk that
-// is a run's only voter. The judge finds from the machines alone whether any can have been so.
+// The promise has one limit: two bad disks. The judge finds from the machines alone whether those can have hidden a run or its fence.
 
 // tellTime is ample for a relay that is well to be sent a run's record, or to be heard by a founder.
 const tellTime = 3 * time.Second
@@ -193,16 +192,12 @@ func (n *name) mustHearOf(old *history, founder *pupil) bool {
 	})
 }
 
-// mayOverlap reports whether an old run is beyond those limits, for a later one.
+// mayOverlap reports whether an old run is beyond that limit, for a later one.
 func (n *name) mayOverlap(later, old *history) bool {
-	forgot := slices.DeleteFunc(slices.Concat(n.world.relayAt...), func(m *machine) bool { return !m.spoiltSince(later.launched) })
-	if len(forgot) != 1 {
-		return (len(forgot) > 1 && !n.remembered(later, old)) || slices.Contains(later.missed, old)
+	badSince := func(t time.Duration) int {
+		return len(slices.DeleteFunc(slices.Concat(n.world.relayAt...), func(m *machine) bool { return !m.spoiltSince(t) }))
 	}
-	bad := forgot[0]
-	voted := func(m *machine) bool { return m != bad && m.vitals.ailing == 0 }
-	onlyVoter := old.members == mesh.SetOf(bad.site) && !slices.ContainsFunc(n.world.relayAt[bad.site], voted)
-	return (onlyVoter && bad.vitals.old) || slices.Contains(later.missed, old)
+	return (badSince(later.launched) > 1 && !n.remembered(later, old)) || (badSince(old.launched) > 1 && slices.Contains(later.missed, old))
 }
 
 // remembered reports whether some site of the old run has kept a fence that the run is sure to hear of.

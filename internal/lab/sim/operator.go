@@ -46,10 +46,21 @@ func (w *world) attend(due func() (help func())) {
 }
 
 func (j *job) helpFor(t *trainer) func() {
-	if t == nil || t.dead || !(j.someHostRestarted() || j.world.mayLackWitness(j.sites(), j.pace.steady())) {
+	if t == nil || t.dead {
 		return nil
 	}
-	return j.world.mendRelays(t.core.Ledger().Suspect(t.now()), j.sites(), j.pace.steady())
+	switch w, f := j.world, t.core.Ledger().Suspect(t.now()); {
+	case w.lacksEvidence(f, j.sites()):
+		return w.mendNamed(f)
+	case j.someHostRestarted() || w.mayLackWitness(j.sites(), j.pace.steady()):
+		return w.mendRelays(f, j.sites(), j.pace.steady())
+	}
+	return nil
+}
+
+// lacksEvidence reports whether a job on these sites rightly says that too few relays could tell later founders of it.
+func (w *world) lacksEvidence(f commit.Fault, sites mesh.SiteSet) bool {
+	return (strings.Contains(f.Detail, "a job is founded") && w.mayLackClaim(sites)) || (strings.Contains(f.Detail, "hosts change") && w.lacksHolders(sites))
 }
 
 func (j *elasticJob) helpFor(t *elasticTrainer) func() {
@@ -57,6 +68,15 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 		return nil
 	}
 	w, f := j.world, t.core.Ledger().Suspect(t.now())
+	sites := t.elastic.Members()
+	if t.past == nil {
+		for _, hosts := range j.configFor(t.machine).Hosts {
+			sites = sites.With(hosts[0].Site)
+		}
+	}
+	if w.lacksEvidence(f, sites) {
+		return w.mendNamed(f)
+	}
 	if t.past != nil && !j.mustChangeView(t.past, t.elastic.Members()) {
 		return nil
 	}
@@ -107,11 +127,17 @@ func (j *elasticJob) mustChangeView(p *past, members mesh.SiteSet) bool {
 
 // mendRelays returns what mends those that a job says it waits for, if a view of these sites may need them.
 func (w *world) mendRelays(f commit.Fault, sites mesh.SiteSet, steady time.Duration) func() {
+	if w.mayLackQuorum(sites, steady) || (strings.Contains(f.Detail, "an earlier run") && w.mayLackEnding(sites)) {
+		return w.mendNamed(f)
+	}
+	return nil
+}
+
+func (w *world) mendNamed(f commit.Fault) func() {
 	named := slices.DeleteFunc(slices.Concat(w.relayAt...), func(m *machine) bool {
 		return !strings.Contains(strings.ReplaceAll(f.Detail, " (", ", (")+",", fmt.Sprintf(" relay %d of site %d,", m.id, m.site))
 	})
-	ending := strings.Contains(f.Detail, "an earlier run") && (w.lacksWholeSites(sites) || w.lacksOtherSite(sites))
-	if len(named) == 0 || (!ending && !w.mayLackQuorum(sites, steady)) {
+	if len(named) == 0 {
 		return nil
 	}
 	return func() {

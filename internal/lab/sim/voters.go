@@ -20,7 +20,6 @@ const (
 type vitals struct {
 	well, ailing time.Duration
 	spoilt       time.Duration // its disk lost something that it had answered for; zero if it never has
-	old          bool          // it has done so, and was not left empty
 }
 
 // ailing reports whether a relay may fail to answer some host.
@@ -115,21 +114,58 @@ func (w *world) lacksWholeSites(sites mesh.SiteSet) bool {
 	return whole < min(sites.Len(), 2)
 }
 
-// lacksOtherSite reports whether there is one member, and founders may be unable to fence half of the relays of any other site.
-func (w *world) lacksOtherSite(members mesh.SiteSet) bool {
-	return members.Len() == 1 && !slices.ContainsFunc(w.relayAt, func(relays []*machine) bool {
-		return !members.Has(relays[0].site) && 2*len(slices.DeleteFunc(slices.Clone(relays), w.ailing)) >= len(relays)
+// relaysAt returns those of some sites, and up to so many of the others': the first of each, then the second, and so on.
+func (w *world) relaysAt(sites mesh.SiteSet, borrowed int) (own, others []*machine) {
+	for _, m := range slices.Concat(w.relayAt...) {
+		if sites.Has(m.site) {
+			own = append(own, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b *machine) int { return a.id - b.id })
+	return own, others[:min(len(others), max(borrowed, 0))]
+}
+
+func (w *world) countWell(relays ...[]*machine) int {
+	return len(slices.DeleteFunc(slices.Concat(relays...), w.ailing))
+}
+
+// mayLackClaim reports whether some site's founder may be unable to reach enough of the relays at which it claims a name.
+func (w *world) mayLackClaim(sites mesh.SiteSet) bool {
+	return slices.ContainsFunc(sites.Sites(), func(site mesh.Site) bool {
+		own, others := w.relaysAt(mesh.SetOf(site), 4-len(w.relayAt[site]))
+		all := len(own) + len(others)
+		return w.countWell(own, others) < min(all, (all+3)/2)
 	})
 }
 
-// mayLackWitness reports whether a job is on one site, where one relay has restarted and another ails, and
-// the other sites may be unable to vouch for it: there is none, or half of some site's relays ail.
-func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
-	own := w.relayAt[sites.Sites()[0]]
-	restarted := func(m *machine) bool { return m.lives > 1 && m.process.started >= steady }
-	unable := func(relays []*machine) bool {
-		return !sites.Has(relays[0].site) && 2*len(slices.DeleteFunc(slices.Clone(relays), w.ailing)) <= len(relays)
+// mayLackEnding reports whether founders may be unable to reach enough relays to end a run on these sites.
+func (w *world) mayLackEnding(sites mesh.SiteSet) bool {
+	own, others := w.relaysAt(sites, 3)
+	if len(own) == 1 && own[0].lives > 1 {
+		_, others = w.relaysAt(sites, len(w.machines))
 	}
-	return sites.Len() == 1 && slices.ContainsFunc(own, restarted) && slices.ContainsFunc(own, w.ailing) &&
-		(len(w.relayAt) == 1 || slices.ContainsFunc(w.relayAt, unable))
+	return w.lacksWholeSites(sites) || (sites.Len() == 1 && w.countWell(others) < len(others))
+}
+
+// lacksHolders reports whether a job on one or two sites has fewer than three relays to tell of its panel, and more are listed.
+func (w *world) lacksHolders(sites mesh.SiteSet) bool {
+	own, others := w.relaysAt(sites, 3)
+	return sites.Len() <= 2 && len(own) > sites.Len() && len(own)+len(others) > 3 && w.countWell(own, others) < 3
+}
+
+func (m *machine) restartedSince(t time.Duration) bool { return m.lives > 1 && m.process.started >= t }
+
+// mayLackWitness reports whether a job is on one site, where a relay has restarted and no two are well, and half of its vouchers ail.
+func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
+	own, others := w.relaysAt(sites, 3)
+	restarted := slices.ContainsFunc(own, func(m *machine) bool { return m.restartedSince(steady) })
+	return sites.Len() == 1 && restarted && w.countWell(own) < 2 && 2*w.countWell(others) <= len(others)
+}
+
+// onlyRelayRestarted reports whether the cluster has one relay, whose disk nobody can vouch for.
+func (w *world) onlyRelayRestarted(steady time.Duration) bool {
+	all := slices.Concat(w.relayAt...)
+	return len(all) == 1 && all[0].restartedSince(steady)
 }

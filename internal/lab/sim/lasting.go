@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -31,10 +32,12 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 	w.randomWork(length)
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	// Trouble at every site at once can leave one good way in thousands.
-	for _, site := range w.rand.Perm(len(w.relays))[:min(oneOf(w.rand, 1, 1, 2), len(w.relays))] {
+	struck := w.rand.Perm(len(w.relays))[:min(oneOf(w.rand, 1, 1, 2), len(w.relays))]
+	for _, site := range struck {
 		w.after(w.between(0, length-1), func() { w.lastingFault(mesh.Site(site)) })
 	}
 	w.run(length)
+	w.letLaunchesPass(struck)
 	w.calm = true
 	for _, j := range w.jobs {
 		j.setTarget(j.commits + 2)
@@ -48,6 +51,33 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 		w.describe()
 	}
 	return w.result(), w.violation
+}
+
+// letLaunchesPass lifts the faults for as long as it takes to found the jobs, if they have left too few relays for that. Then it strikes those sites anew.
+func (w *world) letLaunchesPass(struck []int) {
+	unfounded := func(j *job) bool {
+		return slices.ContainsFunc(j.members, func(m *machine) bool { return j.trainers[m] == nil || !j.trainers[m].core.Joined() })
+	}
+	for range operatorTime / time.Second {
+		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && w.mayLackClaim(j.sites()) }) {
+			return
+		}
+		w.run(time.Second)
+	}
+	w.mendings++
+	for _, m := range slices.Concat(slices.Concat(w.relayAt, w.hostAt)...) {
+		m.rack = 0
+		w.restore(m)
+	}
+	w.await(patience, func() error {
+		if slices.ContainsFunc(w.jobs, unfounded) {
+			return errors.New("a job has not been founded, though every relay is well")
+		}
+		return nil
+	})
+	for _, site := range struck {
+		w.lastingFault(mesh.Site(site))
+	}
 }
 
 func (w *world) lastingFault(site mesh.Site) {

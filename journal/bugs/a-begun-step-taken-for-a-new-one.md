@@ -19,3 +19,5 @@ may be the site which had begun. Nor can any check help a process that is suspen
 **Fix.** The trainers record each step's number, and with their error the step that was open. A commit fails the test unless one of them began that very step before waking.
 Its timing, load and limits are the same. It passes 144 runs of 144 under load. With the check taken out of `naming.Keeper.Passed` it fails 6 of 6 runs of the elastic job and 1 of 6 of the
 fixed one, where news of the fence often outruns the step.
+
+**Later.** That verdict was wrong. [The product was fixed, and the test is as strict as it first was.](host-begins-after-a-relaunch.md)

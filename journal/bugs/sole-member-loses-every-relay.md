@@ -15,7 +15,8 @@ In the moment after it has been left alone, more than half of its relays are eno
 
 If every voter loses its disk at once, or all are replaced in one change, [the other sites vouch for it](../lone-disk.md).
 
-**Open.** It is lost if the cluster has no other site, and so is a fixed job. A relay that has left the panel, and wakes with its copy, could save it. That was not built.
+In a cluster of one site it was still lost if its *live* relays lost their disks, though one that had left the panel kept its copy. It now waits for that one.
+It is lost only once every relay of the cluster has answered with an empty disk, which is just what a replaced process would see.
 
 **Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, `TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard`.
-`TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers`. For what is open, `TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite`.
+`TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers`, `TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite`.

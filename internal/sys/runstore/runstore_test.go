@@ -19,6 +19,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
@@ -112,8 +113,10 @@ func wills(a *panel.Acceptor, more ...mesh.Will) (all []mesh.Will) {
 
 func frozenFile(format int) string { return fmt.Sprintf("testdata/format-%d.db.gz", format) }
 
-func frozen(t testing.TB, format int) []byte {
-	unpacked, err := gzip.NewReader(bytes.NewReader(contents(t, frozenFile(format))))
+func frozen(t testing.TB, format int) []byte { return unpack(t, frozenFile(format)) }
+
+func unpack(t testing.TB, path string) []byte {
+	unpacked, err := gzip.NewReader(bytes.NewReader(contents(t, path)))
 	must(t, err)
 	data, err := io.ReadAll(unpacked)
 	must(t, err)
@@ -136,6 +139,31 @@ func TestEveryFrozenFormatStillOpens(t *testing.T) {
 		if !reflect.DeepEqual(account(a), whole) || !reflect.DeepEqual(wills(a), []mesh.Will{sampleWill}) {
 			t.Errorf("a file of format %d no longer says what it did", format)
 		}
+	}
+}
+
+// A relay of protocol 2 was killed under two running jobs on two sites, each of which had moved its panel once.
+func TestAFileOfProtocol2HasItsRunningJobs(t *testing.T) {
+	path := fileWith(t, unpack(t, "testdata/running-protocol-2.db.gz"))
+	for _, name := range []string{"fixed", "elastic"} {
+		l := begin(t, path)
+		found := l.Answer(panel.Question{Ticket: panel.Ticket{Name: xxh3.HashString(name), Verb: panel.Look}, View: panel.View{Firsts: []mesh.Host{{}}}})
+		if len(found.Records) != 1 || found.Unfit || !found.Pulled.Has(1) {
+			t.Fatalf("of the %s job it says %+v", name, found)
+		}
+		r := found.Records[0]
+		if r.Standing != panel.Open || r.Elastic != (name == "elastic") || len(r.View.Seats) != 2 || r.View.Stamp() != (panel.Stamp{View: 1, Newest: 1, Oldest: 1}) {
+			t.Fatalf("the %s job's record is %+v", name, r)
+		}
+		l.Answer(panel.Question{Ticket: panel.Ticket{Run: r.Run, Verb: panel.Fence}})
+		l.Close()
+		l = begin(t, path)
+		r.Standing = panel.Fenced
+		again := l.Answer(panel.Question{Ticket: panel.Ticket{Run: r.Run, Verb: panel.Read}})
+		if !reflect.DeepEqual(again.Records, []panel.Record{r}) || again.Voter.Copy != r.View.Panels[0].Voters[0].Copy {
+			t.Errorf("written anew, it is %+v", again)
+		}
+		l.Close()
 	}
 }
 

@@ -4,16 +4,19 @@
  * each site, and the founder knows it. Each relay may restart once, and up to BAD of them lose the fence, with an old disk or an empty one.
  * The founder's fences are one step, since it waits until they have all been held at one moment. A move hears any relays that have none.
  * Checked: the run has no unfenced voter in a listed life at each site once the founder has gone on.
- * Other sites' vouching for a run on one site is left out. An old disk that is the only voter is allowed, unless ONLY_VOTER is set.
+ * A run on one site may have V vouchers at others (R + V <= 6).
  *
- * Planted bugs: ONE_SITE (the founder needs no second site), NO_COPY (a run on one site believes an empty disk),
- * NO_WITNESS (or one restarted voter of several).
+ * Planted bugs: ONE_SITE (the founder needs no second site), NO_WITNESS (a run on one site believes
+ * one restarted voter of several), ONLY_VOTER (or one that is its only voter), HALF_VOUCH (or half of its vouchers).
  */
 #ifndef BAD
 #define BAD 1
 #endif
-#define N (S * R)
-#define ALL ((1 << N) - 1)
+#ifndef V
+#define V 0
+#endif
+#define N (S * R + V)
+#define ALL ((1 << (S * R)) - 1)
 #define has(s, i) (((s) >> (i)) & 1)
 #define size(s) (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3) + has(s, 4) + has(s, 5))
 #define SITE ((1 << R) - 1)
@@ -24,26 +27,22 @@
 #ifdef ONE_SITE
 #define sitesFenced (wholes(fenced) > 0)
 #else
-#define sitesFenced (wholes(fenced) > 1 || (S == 1 && fenced == ALL))
+#define sitesFenced ((S > 1 && wholes(fenced) > 1) || (S == 1 && (fenced & ALL) == ALL && 2 * size(fenced & ~ALL) >= V))
 #endif
 #ifdef NO_WITNESS
 #define witnessed true
-#else
+#elif defined(ONLY_VOTER)
 #define witnessed (S > 1 || size(heard) > 1 || (heard & panel & ~restarted) || (heard & panel) == panel)
-#endif
-#ifdef NO_COPY
-#define remembered true
 #else
-#define remembered (S > 1 || (heard & panel & ~wiped))
+#define witnessed (S > 1 || size(heard & ALL) > 1 || (heard & ALL & ~restarted) || vouched)
+#endif
+#ifdef HALF_VOUCH
+#define vouched (2 * size(heard & ~ALL) >= V)
+#else
+#define vouched (2 * size(heard & ~ALL) > V)
 #endif
 
-#ifdef ONLY_VOTER
-#define excused false
-#else
-#define excused (size(panel) == 1 && !wiped)
-#endif
-
-byte panel, fenced, restarted, wiped, heard, bad;
+byte panel, fenced, restarted, heard, bad;
 
 inline subset(s) { s = 0; for (i : 0 .. N - 1) { if :: s = s | 1 << i :: skip fi } }
 
@@ -51,18 +50,17 @@ init {
 	byte i;
 	atomic { subset(panel); subset(fenced) }
 	if
-	:: everywhere(panel) && sitesFenced ->
+	:: everywhere(panel) && panel <= ALL && sitesFenced ->
 		atomic {
 			for (i : 0 .. N - 1) {
 				if
 				:: skip
 				:: restarted = restarted | 1 << i
-				:: bad < BAD -> bad++; restarted = restarted | 1 << i; fenced = fenced & ~(1 << i);
-					if :: wiped = wiped | 1 << i :: skip fi
+				:: bad < BAD -> bad++; restarted = restarted | 1 << i; fenced = fenced & ~(1 << i)
 				fi }
 			assert(!everywhere(panel & ~restarted & ~fenced));
 			subset(heard);
-			assert((heard & fenced) || excused || !(everywhere(heard) && witnessed && remembered))
+			assert((heard & fenced) || !(everywhere(heard) && witnessed))
 		}
 	:: else
 	fi

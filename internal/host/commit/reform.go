@@ -36,7 +36,7 @@ func (r *reformer) reform(past *memory) bool {
 	v.pursue(m.now, w, r.turn(past))
 	// A delegate that is not in the view has no seal of its own. A view whose ledger came closed has had only one panel.
 	if (m.hasJoined && v.sealed) || past.sealed {
-		v.proposer.Propose(m.now, func() (panel.View, bool) { return r.successor(past) })
+		v.propose(m.now, func() (panel.View, bool) { return r.successor(past) })
 	}
 	if v.proposer.Wiped() {
 		m.failure = lost

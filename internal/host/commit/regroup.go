@@ -21,7 +21,7 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 		v.sealed, v.sealing = true, true
 	}
 	if d.site.sealed { // as it was when the agenda was drawn up
-		v.proposer.Propose(a.now, func() (panel.View, bool) {
+		v.propose(a.now, func() (panel.View, bool) {
 			r, ok := g.successor(a)
 			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
 				return panel.View{}, false

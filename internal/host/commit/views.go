@@ -240,13 +240,20 @@ func (v *views) pursue(now time.Time, w wish, turn int) {
 	}
 }
 
-// successor returns the view after this one, unless some site has yet to name its voters, or too few relays know of this one.
+// propose is succession.Proposer.Propose, once later founders would be sure to hear of the choice.
+func (v *views) propose(now time.Time, successor func() (panel.View, bool)) {
+	if !v.keeper.SuccessorWait(v.present).Exists() {
+		v.proposer.Propose(now, successor)
+	}
+}
+
+// successor returns the view after this one, unless some site has yet to name its voters.
 func (v *views) successor(draft panel.View, newsOf func(mesh.Site) *viewNews) (panel.View, bool) {
 	draft.Number = v.present.Number + 1
 	if voters := v.liveVoters(draft.Sites(), newsOf); voters != nil {
 		draft.Panels = []panel.Panel{{Voters: voters}}
 	}
-	return v.dated(draft), possibleView(&draft) && !v.keeper.SuccessorWait(v.present).Exists()
+	return v.dated(draft), possibleView(&draft)
 }
 
 // deadline returns the earlier of limit and the time when something is next due.

@@ -12,4 +12,6 @@ The keeper now decides it alone; the mover had a rule of its own. It used to tak
 **Cost.** After its only relay restarts, such a job waits for other sites. In a cluster of one relay it gets `ErrJobLost`: any copy of a disk is also what a crash at that moment would have left, so nothing tells the two apart.
 So it does if the relays that could vouch are taken out of the cluster file.
 
+**A wrong turn.** At first a site that was only catching up with a sole member also doubted its own relays, and gave the job up (elastic seeds 863 and 1345).
+
 **Test.** The variants with old disks in `forgetting_test.go` and `lone_disk_test.go`, `TestAReplacedSoleMemberTakesNoSiteInOnTheWordOfAnOldDisk`, `TestAJobIsToldAtOnceThatItIsLostIfTheClustersOnlyRelayRestarts`, `naming/model/disk.pml`.

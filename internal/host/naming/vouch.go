@@ -27,6 +27,9 @@ type voucher struct {
 	stamp panel.Stamp
 }
 
+// sole reports whether this site is the job's only one.
+func (k *Keeper) sole() bool { return k.view.Sites() == mesh.SetOf(k.cfg.site()) }
+
 func (k *Keeper) noteCopy(a *panel.Answer) {
 	v := k.vouchers.of[relayOf(a.Voter)]
 	if v.copy != 0 && v.copy != a.Voter.Copy {
@@ -42,7 +45,7 @@ func (k *Keeper) noteCopy(a *panel.Answer) {
 // noteOpen takes in that the job had its name when a question was asked.
 func (k *Keeper) noteOpen(number uint64) {
 	k.vouchers.open = max(k.vouchers.open, number)
-	if alone(k.view) {
+	if k.sole() {
 		k.vouchers.far = k.cfg.vouchersOf(k.view)
 	}
 }
@@ -62,7 +65,7 @@ func (k *Keeper) unbroken(v panel.Voter) bool {
 // doubt makes all that relays have said so far count for nothing.
 func (k *Keeper) doubt() {
 	k.vouchers.doubted = k.number + 1
-	if alone(k.view) {
+	if k.sole() {
 		k.farAt = k.farAt.Add(-farPoll)
 	}
 }
@@ -70,7 +73,7 @@ func (k *Keeper) doubt() {
 // needsVouchers reports whether they are to be asked: no voter is left in a listed life, or one lost disk would make it so
 // for an elastic job, which must by then know their copies.
 func (k *Keeper) needsVouchers() bool {
-	return alone(k.view) && (!slices.ContainsFunc(k.voters, k.inListedLife) || (k.cfg.Elastic && len(k.listed()) == 1))
+	return k.sole() && (!slices.ContainsFunc(k.voters, k.inListedLife) || (k.cfg.Elastic && len(k.listed()) == 1))
 }
 
 func (k *Keeper) hasVouched(r relay) bool {
@@ -100,12 +103,12 @@ func (k *Keeper) vouchedBy(speaks func(relay) bool) bool {
 
 // Vouched reports whether a job on one site is known to have had its name in every life of its site's relays that has been seen.
 func (k *Keeper) Vouched() bool {
-	return alone(k.view) && k.standing < panel.Fenced && (slices.ContainsFunc(k.voters, k.unbroken) || k.vouchedBy(k.hasVouched))
+	return k.sole() && k.standing < panel.Fenced && (slices.ContainsFunc(k.voters, k.unbroken) || k.vouchedBy(k.hasVouched))
 }
 
 // doubtful reports whether a job on one site hears only relays that may have lost its fence.
 func (k *Keeper) doubtful() bool {
-	return alone(k.view) && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched()
+	return k.sole() && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched()
 }
 
 // Lost reports whether it would stay so even if every relay of the cluster answered.

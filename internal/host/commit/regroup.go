@@ -23,7 +23,7 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 		v.sealed, v.sealing = true, true
 	}
 	if d.site.sealed { // as it was when the agenda was drawn up
-		v.proposer.Propose(a.now, func() (panel.View, bool) {
+		v.propose(a.now, func() (panel.View, bool) {
 			r, ok := g.successor(a)
 			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
 				return panel.View{}, false
@@ -116,7 +116,7 @@ func (d *delegate) stuck(a *assembly) bool {
 
 // draft returns the view that begins with this record as relays are to keep it, but for its number and panel.
 func (r *record) draft() panel.View {
-	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Newest, *r)}
+	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Oldest, *r)} // founders hash it
 	for _, s := range r.seats {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: s.Hosts[0], ID: s.process}, Roster: s.id})
 	}

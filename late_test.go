@@ -111,18 +111,16 @@ func TestAnAbortJustAfterEveryRelayHasRestartedNamesTheHostThatIsCutOff(t *testi
 	for _, cfg := range []JobConfig{{}, {MinSites: 3, Patience: time.Minute}} {
 		for deadline := 500 * time.Millisecond; deadline < 4*time.Second; deadline += 500 * time.Millisecond {
 			perform(t, 3, 1, func(s *stage) {
-				jobs, _ := s.joinAll(cfg, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
-				s.commitOnce(jobs...)
-				first, _ := jobs[0].Begin(s.Context())
-				first.Seal()
+				jobs, groups := s.joinAll(cfg, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+				steps := s.beginAll(jobs, groups)
+				steps[0].Seal()
 				time.Sleep(time.Second)
 				s.actors[0].unplug()
 				for site := range mesh.Site(3) {
 					s.stopRelays(site)()
 				}
 				together(2, func(i int) {
-					step, _ := jobs[1+i].Begin(s.Context())
-					if abort, ok := errors.AsType[*AbortedError](step.Commit(s.within(deadline))); !ok || abort.Site != "a" {
+					if abort, ok := errors.AsType[*AbortedError](steps[1+i].Commit(s.within(deadline))); !ok || abort.Site != "a" {
 						s.Errorf("with MinSites %d and a deadline of %v, host %d is told %v", cfg.MinSites, deadline, 1+i, abort)
 					}
 				})

@@ -481,8 +481,7 @@ func TestAFetchWaitsForAPeerThatHasYetToHearOfTheCommit(t *testing.T) {
 func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		jobs, _ := s.joinAll(elasticAt("ab", 1), s.boot(0, 0), s.boot(1, 0))
-		first, _ := jobs[0].Begin(s.Context())
-		second, _ := jobs[1].Begin(s.Context())
+		first, second := s.enter(jobs[0]), s.enter(jobs[1])
 		second.Seal()
 		time.Sleep(time.Second)
 		s.hold(0, 1, 500*time.Millisecond)

@@ -287,8 +287,11 @@ func (v *views) changeWait(cfg *Config) Fault {
 
 // checkWait returns why the site cannot vote, though its hosts have.
 func (v *views) checkWait(cfg *Config) Fault {
-	if v.keeper == nil || v.sealed || v.keeper.Passed() {
+	if len(v.present.Seats) == 0 || v.sealed || v.keeper.Passed() {
 		return Fault{}
+	}
+	if mover := v.present.Seats[0].Delegate.Host; len(v.voters) > 0 && mover.Site != v.site { // this site's relays are well, but not on the panel
+		return hostFault(mover, Late, "has yet to count in relays that have restarted")
 	}
 	var f Fault
 	if !v.mover.Unvouched() { // or else the keeper knows who can help

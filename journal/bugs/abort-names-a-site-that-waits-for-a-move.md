@@ -6,6 +6,6 @@
 
 **Cause.** A restarted relay counts only once the first site's first host has moved the panel. A site that waited for that blamed its own relays.
 
-**Fix.** It names that host.
+**Fix.** It names that host. A first form called it *late*, which a site may be only on its own word; `TestRandomFaultsOfRelaysToo` caught that.
 
 **Test.** `TestAnAbortJustAfterEveryRelayHasRestartedNamesTheHostThatIsCutOff`.

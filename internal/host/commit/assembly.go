@@ -134,8 +134,7 @@ func (a *assembly) suspect() Fault {
 			if !f.exists() {
 				suspect = s.fault(m.seat.Hosts[0])
 			}
-		} else if worst == finished && (f.Cause == Silent || (f.exists() && f.Site != m.seat.Site() && suspect.Cause != Silent)) {
-			// Its hosts have voted, and it waits for relays, or for a move of the panel.
+		} else if worst == finished && f.Cause == Silent && suspect.Cause != Silent { // it waits for relays, and the first knows best
 			suspect = f
 		}
 	}

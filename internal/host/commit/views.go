@@ -291,7 +291,7 @@ func (v *views) checkWait(cfg *Config) Fault {
 		return Fault{}
 	}
 	if mover := v.present.Seats[0].Delegate.Host; len(v.voters) > 0 && mover.Site != v.site { // this site's relays are well, but not on the panel
-		return hostFault(mover, Late, "has yet to count in relays that have restarted")
+		return hostFault(mover, Silent, "has yet to take restarted relays back, for which it must hear every host")
 	}
 	var f Fault
 	if !v.mover.Unvouched() { // or else the keeper knows who can help

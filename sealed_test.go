@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -34,6 +35,16 @@ func (s *stage) takeSteps(ctx context.Context, g *Group, steps int) {
 	}
 }
 
+// stepsWithALateSite has the last of three sites miss the grace by a second.
+func (s *stage) stepsWithALateSite(groups []*Group) {
+	together(3, func(i int) {
+		if i == 2 {
+			time.Sleep(shortGrace + time.Second)
+		}
+		s.takeSteps(s.within(time.Minute), groups[i], 5)
+	})
+}
+
 // The fault comes before the promises, between those and the seals, or while a successor is being accepted.
 func TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob(t *testing.T) {
 	faults := map[string]func(*stage, mesh.Site){
@@ -50,12 +61,7 @@ func TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob(t *testing.T) {
 						s.slowDisks(200*time.Millisecond, site) // which widens each moment
 						time.AfterFunc(at, func() { strike(s, site) })
 					}
-					together(3, func(i int) {
-						if i == 2 {
-							time.Sleep(shortGrace + time.Second)
-						}
-						s.takeSteps(s.within(time.Minute), groups[i], 5)
-					})
+					s.stepsWithALateSite(groups)
 				})
 			})
 		}
@@ -74,6 +80,18 @@ func TestDisksThatFillWhileALateSiteReplaysStopNoStep(t *testing.T) {
 		s.takeSteps(ctx, groups[2], 3)
 		time.Sleep(500 * time.Millisecond)
 		together(3, func(i int) { s.takeSteps(ctx, groups[i], 3) })
+	})
+}
+
+func TestDisksThatFillJustAfterTheSealsStopNoStep(t *testing.T) {
+	known.Issue(t, "sealed-view-cannot-move", "its disk has failed")
+	perform(t, 3, 1, func(s *stage) {
+		_, _, groups := s.gracedFirsts()
+		for site := range mesh.Site(3) {
+			s.slowDisks(200*time.Millisecond, site)
+			time.AfterFunc(shortGrace+150*time.Millisecond, func() { s.failDisks(syscall.ENOSPC, site) })
+		}
+		s.stepsWithALateSite(groups)
 	})
 }
 

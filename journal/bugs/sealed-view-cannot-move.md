@@ -15,4 +15,7 @@ Lateness no longer takes promises early. A fixed job keeps the old rule: it seal
 **Tried.** Fresh promises alone leave a gap of a round trip. Choosing a successor with no quorum was dropped, since founders read successors from the panel. Taking seals back was dropped, since a stale settlement could then be chosen.
 The first model let a host follow a move after it had learnt of a successor, and rightly failed.
 
+**Open.** If half of the sites' disks all fill between a change's promises and its acceptance, there is no relay to move to. The job names them, and waits until one is mended. A panel of voters that count in memory would close that,
+but founders could not read its successor after a restart. `TestDisksThatFillJustAfterTheSealsStopNoStep` is expected to fail.
+
 **Test.** `TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob`, `TestDisksThatFillWhileALateSiteReplaysStopNoStep`, `TestLateAmidRelayFaultSeeds`, and `compose.pml` with `ELASTIC`, which fails with `ANY_ORDER`.

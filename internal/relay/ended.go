@@ -7,6 +7,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
@@ -45,9 +46,42 @@ func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
 	s.endings = append(s.endings, ending{Ended: process, at: now})
 }
 
-// ended returns the processes to report, the latest first. One whose host ran again
+// agedEnding is an ending, and how many seconds ago a relay saw it.
+type agedEnding struct {
+	mesh.Ended
+	ago uint32
+}
+
+// endingsOf returns those of a report. If that gives no ages, their order stands in.
+func endingsOf(report *wire.Report) (all []agedEnding) {
+	for i, e := range report.Row.Ended {
+		all = append(all, agedEnding{e, uint32(i)})
+		if i < len(report.EndedAgo) {
+			all[i].ago = report.EndedAgo[i]
+		}
+	}
+	return all
+}
+
+// rankEndings returns as many as a row holds, and their ages: each host's latest, and then the others from the latest back.
+func rankEndings(all []agedEnding) (list []mesh.Ended, ages []uint32) {
+	slices.SortStableFunc(all, func(a, b agedEnding) int { return cmp.Compare(a.ago, b.ago) })
+	var hosts mesh.HostSet
+	for _, latestOnly := range [...]bool{true, false} {
+		for _, e := range all {
+			if len(list) < mesh.MaxEnded && !(latestOnly && hosts.Has(e.Host)) && !slices.Contains(list, e.Ended) {
+				hosts.Add(e.Host)
+				list, ages = append(list, e.Ended), append(ages, e.ago)
+			}
+		}
+	}
+	return list, ages
+}
+
+// ended returns the processes to report, and their ages. One whose host ran again
 // is reported anew once that has ended too, since a far host may never have met it.
-func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
+func (r *Relay) ended(now time.Time) (list []mesh.Ended, ages []uint32) {
+	var all []agedEnding
 	s, row := &r.site, &r.site.rows[r.cfg.Site]
 	recalled := s.clock.read(now)%recallEvery < recallTime // at the same time at all the site's relays
 	for i := range slices.Backward(s.endings) {
@@ -59,10 +93,10 @@ func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
 		}
 		endedAgain := func(other mesh.Ended) bool { return other.Host == e.Host && other != e.Ended }
 		if !e.ranAgain || (!runs && slices.ContainsFunc(row.Ended, endedAgain)) {
-			list = append(list, e.Ended)
+			all = append(all, agedEnding{e.Ended, uint32(now.Sub(e.at) / time.Second)})
 		}
 	}
-	return list[:min(len(list), mesh.MaxEnded)]
+	return rankEndings(all)
 }
 
 // restarted returns the hosts that have attached since an ending that is still reported, and have not ended again.

@@ -15,7 +15,7 @@ func TestALaterEndingOfAHostHidesNoEarlierOne(t *testing.T) {
 	for later := range uint32(2 * mesh.MaxEnded) {
 		last := mesh.Ended{Host: 1, Process: 2 + later}
 		r.HostEnded(r.now, last)
-		if list := r.ended(r.now); !slices.Contains(list, first) || !slices.Contains(list, other) || !slices.Contains(list, last) {
+		if list, _ := r.ended(r.now); !slices.Contains(list, first) || !slices.Contains(list, other) || !slices.Contains(list, last) {
 			t.Fatalf("after %d more it reports %v", later+1, list)
 		}
 	}
@@ -28,7 +28,7 @@ func TestAnEndingIsReportedAgainOnlyWhenItsHostEndsAgain(t *testing.T) {
 	r.site.written[r.cfg.Site] = r.now
 	row := &r.site.rows[r.cfg.Site]
 	want := func(when string, reported bool) {
-		if list := r.ended(r.now); slices.Contains(list, first) != reported {
+		if list, _ := r.ended(r.now); slices.Contains(list, first) != reported {
 			t.Errorf("%s it reports %v", when, list)
 		}
 	}

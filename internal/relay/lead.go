@@ -217,16 +217,18 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			}
 		}
 	}
+	var endings []agedEnding
 	for id, report := range reports {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Restarted.AddAll(report.Row.Restarted)
-			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
+			endings = append(endings, endingsOf(report)...)
 			r.copyWills(report.Row.Wills)
 			row.Sent.Add(report.Row.Sent)
 		}
 	}
+	row.Ended, _ = rankEndings(endings)
 	// Those that the lead cannot hear are not listed, but their lanes count.
 	r.lead.passed = slices.DeleteFunc(r.lead.passed, func(p passedReport) bool {
 		return now.Sub(p.at) >= life || reports[p.from] != nil || len(p.Lanes) < r.cfg.Sites

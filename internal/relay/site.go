@@ -319,7 +319,8 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent, row.Ended, row.Wills = r.stats.Link, r.ended(now), r.wills(now)
+	ended, ages := r.ended(now)
+	row.Sent, row.Ended, row.Wills = r.stats.Link, ended, r.wills(now)
 	row.Restarted = r.restarted()
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
@@ -337,7 +338,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Hosts.Add(c.id)
 		}
 	}
-	return wire.Report{Row: row, Lanes: lanes}
+	return wire.Report{Row: row, Lanes: lanes, EndedAgo: ages}
 }
 
 // reportDue returns when the next report is due, or the lead's next bulletin.

@@ -92,7 +92,8 @@ func TestADeathIsStillToldAfterALongOutage(t *testing.T) {
 	for _, outage := range []time.Duration{time.Hour, 24 * time.Hour, 365 * 24 * time.Hour} {
 		told := 0
 		for second := range 60 {
-			told += len(r.ended(now.Add(outage + time.Duration(second)*time.Second)))
+			list, _ := r.ended(now.Add(outage + time.Duration(second)*time.Second))
+			told += len(list)
 		}
 		if told < 3 { // a host looks once a second
 			t.Errorf("after %v the relay has forgotten it", outage)

@@ -68,7 +68,7 @@ func TestFrozenFrames(t *testing.T) {
 		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
 		"status": {status.Frame(Newest), func(f *Frame) error { return errorOf(Decode[Status](f.Body())) }},
 		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
-		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback()})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
+		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback(), []uint32{300}})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
 		"bulletin": {With(Header{Kind: KindBulletin}, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1e6, Capacity: 9e5, Batch: 9000, Pulsing: true}, {Probe: mesh.Probe{Slot: 7, Length: time.Millisecond, Rate: 3e6}}}, Clock: time.Hour, Table: table})),
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
 		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),

@@ -112,26 +112,28 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 	if row.Sealed != nil {
 		return append(b, row.Sealed...)
 	}
-	return appendFitting(b, Newest, &row, &row.Work)
+	return appendFitting(b, Newest, &row, &row.Work, &row.Ended)
 }
 
-// appendFitting appends a block of v, which holds the work w. It leaves out of w as many
-// jobs' statuses, then builds, and then diagnoses, as it takes for a bulletin of such blocks to fit a frame.
-func appendFitting[T any](b []byte, p Protocol, v *T, w *mesh.Work) []byte {
+// appendFitting appends a block of v, which holds the work w and the list ended. It leaves out as many
+// jobs' statuses, then builds, then diagnoses, and then of the last endings, as it takes for a bulletin of such blocks to fit a frame.
+func appendFitting[T any](b []byte, p Protocol, v *T, w *mesh.Work, ended *[]mesh.Ended) []byte {
 	const headers, ageAndPace = 128, 52
 	w.Jobs, w.Diagnoses = w.Jobs[:min(len(w.Jobs), mesh.MaxJobs)], w.Diagnoses[:min(len(w.Diagnoses), mesh.MaxDiagnoses)]
 	w.Statuses = mesh.Brief(w.Statuses)
 	for {
 		longer := appendSealed(b, p, *v)
 		switch {
-		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Statuses)+len(w.Builds)+len(w.Diagnoses) == 0:
+		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Statuses)+len(w.Builds)+len(w.Diagnoses)+len(*ended) == 0:
 			return longer
 		case len(w.Statuses) > 0:
 			w.Statuses = w.Statuses[:len(w.Statuses)*3/4]
 		case len(w.Builds) > 0:
 			w.Builds = w.Builds[:len(w.Builds)-1]
-		default:
+		case len(w.Diagnoses) > 0:
 			w.Diagnoses = mesh.DropCommonest(w.Diagnoses)
+		default:
+			*ended = (*ended)[:len(*ended)*7/8]
 		}
 	}
 }
@@ -144,7 +146,9 @@ func readRow(r *Reader) mesh.Row {
 }
 
 // AppendWork appends w, which has a backlog for every site.
-func AppendWork(b []byte, p Protocol, w mesh.Work) []byte { return appendFitting(b, p, &w, &w) }
+func AppendWork(b []byte, p Protocol, w mesh.Work) []byte {
+	return appendFitting(b, p, &w, &w, new([]mesh.Ended))
+}
 
 // DecodeWork decodes an endpoint's report, padded to at least the given number of sites.
 func DecodeWork(body []byte, sites int) (mesh.Work, error) {
@@ -158,6 +162,8 @@ func DecodeWork(body []byte, sites int) (mesh.Work, error) {
 type Report struct {
 	Row   mesh.Row        `wire:"-"` // of its own lanes, and the work of the clients whose home it is
 	Lanes []mesh.Feedback // by far site
+	// EndedAgo has the age in seconds of each of the row's endings.
+	EndedAgo []uint32 `since:"3" most:"256"`
 }
 
 // AppendReport appends r.
@@ -170,5 +176,5 @@ func DecodeReport(body []byte, sites int) (Report, error) {
 	report, _ := readSealed[Report](&r)
 	r.Require(len(report.Lanes) <= mesh.MaxSites)
 	row = row.Padded(max(sites, len(report.Lanes)))
-	return Report{row, mesh.Pad(report.Lanes, row.Width())}, r.Err()
+	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo}, r.Err()
 }

@@ -164,7 +164,14 @@ func (c *call) dialLane(ctx context.Context) (*secure.Conn, error) {
 		c.conn.Close() // to pair again, with whichever answers now
 		return nil, secure.ErrOtherProcess
 	}
+	if err == nil && endsOf(conn) != endsOf(c.conn) {
+		probeOften(c.conn) // UDP keeps to the pairing's addresses, so if one has gone the two must pair again
+	}
 	return conn, err
+}
+
+func endsOf(conn *secure.Conn) [2]netip.Addr {
+	return [2]netip.Addr{addrOf(conn.Socket().LocalAddr()).Addr(), addrOf(conn.Socket().RemoteAddr()).Addr()}
 }
 
 func (c *call) newLane() lane.Lane {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -199,7 +200,7 @@ func TestANameThatDoesNotResolveIsNoFirewall(t *testing.T) {
 	}
 }
 
-func (e *estate) dropPackets(to net.Listener) (undo func()) {
+func (e *estate) dropPackets(to io.Closer) (undo func()) {
 	rawio.Control(to, func(fd int) {
 		e.must(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}))
 	})

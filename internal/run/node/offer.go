@@ -86,6 +86,11 @@ func (o *offers) take(ctx context.Context, peer pki.Identity, purpose secure.Pur
 
 // makeOffers keeps up a relay's offers while the cluster file says that it only dials out, until stop is called.
 func (r *Relay) makeOffers(ctx context.Context) (stop func()) {
+	// A relay's old process may hang with an offer, whose keep-alives its kernel answers. That must not keep one from its new address.
+	type place struct {
+		peer pki.Identity
+		addr string
+	}
 	var offering sync.Map
 	return drive.Every(time.Second, func() {
 		c := r.cluster.Load()
@@ -98,9 +103,10 @@ func (r *Relay) makeOffers(ctx context.Context) (stop func()) {
 					continue
 				}
 				peer := pki.Identity{Role: pki.Relay, Site: site.Name, ID: far.ID}
-				if _, busy := offering.LoadOrStore(peer, true); !busy {
+				at := place{peer, far.Addr}
+				if _, busy := offering.LoadOrStore(at, true); !busy {
 					r.wg.Go(func() {
-						defer offering.Delete(peer)
+						defer offering.Delete(at)
 						for r.offer(ctx, peer, far.Addr) == nil {
 						}
 					})
@@ -117,7 +123,7 @@ func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error
 		return err
 	}
 	// Nothing else would tell that the far relay has lost the offer, as it does with its power.
-	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 8})
+	probeOften(conn)
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	release := context.AfterFunc(r.duty.serving(), func() { conn.Close() })
 	purpose, err := conn.ReadByte()
@@ -132,6 +138,11 @@ func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error
 	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 	r.wg.Go(func() { r.host(ctx, conn) })
 	return nil
+}
+
+// probeOften makes an idle connection end within ten seconds of its far end's vanishing.
+func probeOften(conn *secure.Conn) {
+	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 8})
 }
 
 // askForKnocks has the far relay open the way for a UDP lane, for as long as the call lasts.

@@ -9,16 +9,13 @@ import (
 // After the handshake each direction is a series of records: a length (4) and
 // that many bytes. An empty one says that the program ended cleanly. A stream
 // that ends in any other way stands for a reset, so no mistake can pass for a clean end.
-const (
-	lengthSize = 4
-	// copyBuffer lets one read fill several chunks.
-	copyBuffer = 256 << 10
-)
+const lengthSize = 4
 
 // sendRecords sends all that src gives, and returns nil if src ended cleanly.
 func sendRecords(stream io.Writer, src io.Reader) error {
-	buffer := make([]byte, copyBuffer)
-	for {
+	room := newRoom()
+	defer room.shrink()
+	for buffer := room.shrink(); ; {
 		n, readErr := src.Read(buffer[lengthSize:])
 		if n > 0 {
 			binary.BigEndian.PutUint32(buffer, uint32(n))
@@ -32,6 +29,11 @@ func sendRecords(stream io.Writer, src io.Reader) error {
 		if readErr != nil {
 			return readErr
 		}
+		if lengthSize+n == len(buffer) { // more is likely to be waiting
+			buffer = room.grow()
+		} else {
+			buffer = room.shrink()
+		}
 	}
 }
 
@@ -42,8 +44,10 @@ func sendCleanEnd(stream io.Writer) error {
 
 // receiveRecords passes data to dst, and returns nil only at a clean end.
 func receiveRecords(dst io.Writer, stream io.Reader) error {
-	buffer := make([]byte, copyBuffer)
+	room := newRoom()
+	defer room.shrink()
 	for {
+		buffer := room.shrink()
 		_, err := io.ReadFull(stream, buffer[:lengthSize])
 		if errors.Is(err, io.EOF) {
 			return errPeerGone
@@ -54,6 +58,9 @@ func receiveRecords(dst io.Writer, stream io.Reader) error {
 		size := int64(binary.BigEndian.Uint32(buffer))
 		if size == 0 {
 			return nil
+		}
+		if size > int64(len(buffer)) {
+			buffer = room.grow()
 		}
 		// A record that is cut short is noticed at the next length.
 		if _, err := io.CopyBuffer(dst, io.LimitReader(stream, size), buffer); err != nil {

@@ -45,11 +45,20 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	s.unacked[out], m.job, m.overloaded = true, s.job.id, s.job.saysOverloaded(now)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
+	if out.Class != wire.Control {
+		out.Topic = m.topic()
+	}
 	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
 	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)
 	s.stopwatch.SentBytes += out.size
 	s.job.engine.transport.Send(now, &out.Message)
 	return out
+}
+
+// topic names a chunk's operation. A receiver that has not begun that may refuse all of its chunks.
+func (m *message) topic() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return ((m.job+m.view)*odd+m.step)*odd + uint64(m.group)<<32 + uint64(m.index)
 }
 
 // sendChunk sends a chunk to a rank, and takes its frame if the payload lies there.

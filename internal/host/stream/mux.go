@@ -48,8 +48,8 @@ const (
 )
 
 const (
-	maxStreams = 1 << 16
-	maxBacklog = 8192 // accepted and not yet handed over, for each listener
+	maxStreams = 1 << 16 // that other hosts have dialled
+	maxBacklog = 8192    // accepted and not yet handed over, for each listener
 	// halfOpenLife is how long a half-open stream keeps its place in a crowded backlog.
 	halfOpenLife = 5 * time.Minute
 	// sweepEvery is seldom, because a sweep visits every stream.
@@ -83,7 +83,6 @@ func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
 		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
-	m.send.borrowedBy = make(map[mesh.Host]int)
 	t.Handle(transport.TypeStream, m)
 	t.Unqueued = func(to mesh.Site, background bool) int { return *m.send.unsentTo(to, background) }
 	return m
@@ -156,8 +155,14 @@ func (l *Listener) Close(now time.Time) {
 // Dial begins to open a stream. It is ready when Established, or has failed when Err is set.
 func (m *Mux) Dial(now time.Time, to mesh.Host, port uint16) *Stream {
 	s := m.add(now, to, port)
-	s.handshake = m.control(now, to, kindOpen, s.id, uint64(port))
+	s.askToOpen(now)
 	return s
+}
+
+func (s *Stream) askToOpen(now time.Time) {
+	port := uint64(s.port)
+	s.handshake = &transport.Message{To: s.peer, Type: transport.TypeStream, Topic: 1 + port, Head: s.mux.head(nil, s.peer, kindOpen, s.id, port, 0)}
+	s.mux.transport.Send(now, s.handshake)
 }
 
 func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
@@ -246,7 +251,7 @@ func (m *Mux) open(now time.Time, name opening, port uint16) transport.Verdict {
 	case l == nil:
 		m.turnAway(now, name.peer, kindRefuse, name.id)
 		return transport.Refused // so that it asks again if the answer is lost
-	case l.pending+len(l.ready) >= maxBacklog || len(m.streams) >= maxStreams,
+	case l.pending+len(l.ready) >= maxBacklog || len(m.opened) >= maxStreams,
 		m.transport.Notices(name.peer) >= maxStreams: // the resets of streams that are gone outlive them
 		return transport.Refused
 	}
@@ -273,7 +278,7 @@ func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
 		switch {
 		case s.peer != h:
 		case s.dialling(): // ask the new process
-			s.handshake = m.control(now, h, kindOpen, s.id, uint64(s.port))
+			s.askToOpen(now)
 		default:
 			s.bereave(0)
 		}
@@ -285,6 +290,7 @@ func (m *Mux) Tick(now time.Time) {
 	if now.Sub(m.mourned) >= mournEvery {
 		m.mourned = now
 		m.mourn(now)
+		m.reviewSenders(now)
 	}
 	if now.Sub(m.swept) < sweepEvery {
 		return

@@ -18,9 +18,10 @@ const (
 	// A new stream whose reader takes half of that at once may send up to headStart, which saves it a round trip.
 	headStart = 8 << 20
 	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
-	// readers can fill it, so those that are reading have a sixth more. When
-	// that is full too, a stream takes only the chunk that its reader is waiting for.
+	// readers can fill it, so there is one part in spareShare more for first windows, and a reserve
+	// of that size for streams that are being read. When those are full too, a stream takes only the chunk that its reader is waiting for.
 	receiveMemory = 192 << 20
+	spareShare    = 6
 	// poolShare is how much of what the others leave one stream may be granted,
 	// so that a fast reader that stops cannot fill the pool.
 	poolShare = 2.0 / 3
@@ -31,36 +32,52 @@ type receivePool struct {
 	memory     int
 	disordered int // bytes that wait for an earlier chunk
 	peak       int
+	reserve    // what it has lent is part of memory
 }
 
 type receiver struct {
-	ready   fifo.Queue[piece] // in order, and unread
-	early   map[uint64]piece  // by offset
-	next    uint64            // of the oldest missing byte
-	read    uint64
-	limit   uint64 // of the window granted
-	update  *transport.Message
-	end     uint64
-	ended   bool // end is known
-	shut    bool // see CloseRead
-	taken   meter
-	memory  int  // its part of the pool
-	refused bool // a chunk, since the last resume
+	ready    fifo.Queue[piece] // in order, and unread
+	early    map[uint64]piece  // by offset
+	next     uint64            // of the oldest missing byte
+	read     uint64
+	limit    uint64 // of the window granted
+	update   *transport.Message
+	end      uint64
+	ended    bool // end is known
+	shut     bool // see CloseRead
+	taken    meter
+	memory   int  // its part of the pool
+	borrowed int  // of that, from the reserve
+	refused  bool // a chunk, since the last resume
 }
 
 type piece struct {
-	frame *wire.Frame
-	data  []byte
+	frame    *wire.Frame
+	data     []byte
+	borrowed bool
 }
 
 func (in *receiver) complete() bool { return in.ended && in.next == in.end }
 
+// reading reports whether the reader has taken all that there is, or has lately taken some.
+func (in *receiver) reading(now time.Time) bool {
+	return in.ready.Len() == 0 || now.Sub(in.taken.at) < meterTime
+}
+
 // hasRoom reports whether to take a chunk.
 func (in *receiver) hasRoom(now time.Time, offset uint64, pool *receivePool) bool {
 	waiting := in.ready.Len() == 0
-	reading := waiting || now.Sub(in.taken.at) < meterTime
 	return pool.memory < pool.limit || (waiting && offset == in.next) ||
-		(reading && offset < in.read+baseWindow && pool.memory < pool.limit+pool.limit/6)
+		(in.reading(now) && offset < in.read+baseWindow && pool.memory-pool.lent < pool.limit+pool.limit/spareShare)
+}
+
+// loan returns how much more the stream may take from the reserve. Its reader must have taken a whole first window, and still be reading.
+func (s *Stream) loan(now time.Time) int {
+	in, pool := &s.in, &s.mux.receive
+	if in.read < baseWindow || !in.reading(now) {
+		return 0
+	}
+	return pool.room(pool.limit/spareShare, s.peer)
 }
 
 func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
@@ -85,22 +102,22 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	if len(data) == 0 {
 		return transport.Used
 	}
-	if !in.hasRoom(now, offset, pool) {
+	arrived := piece{f, data, !in.hasRoom(now, offset, pool)}
+	if arrived.borrowed && s.loan(now) <= 0 {
 		in.refused = true
 		return transport.Refused
 	}
-	pool.memory += cap(f.B)
-	in.memory += cap(f.B)
+	s.account(arrived, cap(f.B))
 	if offset > in.next {
 		if in.early == nil {
 			in.early = make(map[uint64]piece)
 		}
-		in.early[offset] = piece{f, data}
+		in.early[offset] = arrived
 		pool.disordered += len(data)
 		pool.peak = max(pool.peak, pool.disordered)
 		return transport.Kept
 	}
-	for p, ok := (piece{f, data}), true; ok; {
+	for p, ok := arrived, true; ok; {
 		in.next += uint64(len(p.data))
 		s.makeReady(p)
 		p, ok = in.early[in.next]
@@ -179,7 +196,8 @@ func (s *Stream) grant(now time.Time) {
 	if taken >= baseWindow/2 {
 		earned = max(earned, headStart-float64(in.read))
 	}
-	earned = min(earned, poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
+	room := max(s.mux.receive.limit-s.mux.receive.memory+in.memory, s.loan(now)+in.borrowed)
+	earned = min(earned, poolShare*float64(room))
 	window := baseWindow + uint64(max(earned, 0))
 	if s.gone || in.shut || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
 		return
@@ -191,9 +209,18 @@ func (s *Stream) grant(now time.Time) {
 	in.update = s.control(now, kindWindow, in.limit)
 }
 
+// account adds to the memory that is held, for a piece.
+func (s *Stream) account(p piece, bytes int) {
+	s.mux.receive.memory += bytes
+	s.in.memory += bytes
+	if p.borrowed {
+		s.mux.receive.lend(s.peer, bytes)
+		s.in.borrowed += bytes
+	}
+}
+
 func (s *Stream) release(held piece) {
-	s.mux.receive.memory -= cap(held.frame.B)
-	s.in.memory -= cap(held.frame.B)
+	s.account(held, -cap(held.frame.B))
 	held.frame.Release()
 }
 

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -21,6 +22,9 @@ const (
 	reserveShare = 4
 	// maxQueued is how many of a stream's chunks wait in the transport at once.
 	maxQueued = 2
+	// A stream has stalled once its reader has let it send nothing for stallTime, or its peer has been silent for longer than keep-alives take.
+	stallTime   = time.Second
+	silenceTime = 5 * time.Second
 	// A burst of up to shortBurst bytes has the greatest weight there is.
 	shortBurst  = 256 << 10
 	shortWeight = 256
@@ -41,11 +45,10 @@ type sendPool struct {
 	limit      int
 	memory     int
 	buffered   int                // bytes not yet given to the transport
-	unsent     [mesh.MaxSites]int // the same by site, with what blocked writers still hold
+	unsent     [mesh.MaxSites]int // the same by site, with what blocked writers still hold, but for streams that are stalled
 	background [mesh.MaxSites]int // and apart from those, for streams that give way
 	ahead      int                // bytes acknowledged beyond a gap
-	borrowed   int                // of the memory, from the reserve
-	borrowedBy map[mesh.Host]int
+	reserve                       // what it has lent is part of memory
 	acked      meter
 	clock      int64 // of fair queueing: the tag of the last chunk sent
 }
@@ -61,9 +64,48 @@ func (s *Stream) unsent() *int { return s.mux.send.unsentTo(s.peer.Site, s.backg
 
 // SetBackground says whether what this end has yet to send is background traffic.
 func (s *Stream) SetBackground(background bool) {
-	*s.unsent() -= s.out.buffered + s.out.offered
+	*s.unsent() -= s.out.counted
 	s.background = background
-	*s.unsent() += s.out.buffered + s.out.offered
+	*s.unsent() += s.out.counted
+}
+
+// recount brings the stream's part of the pool's unsent bytes up to date. Plans keep
+// links for those and background traffic gives way to them, so a stalled stream has none.
+func (s *Stream) recount() {
+	o := &s.out
+	*s.unsent() -= o.counted
+	o.counted = o.buffered + o.offered
+	if o.stalled {
+		o.counted = 0
+	}
+	*s.unsent() += o.counted
+}
+
+// reviewSenders finds the streams that have stalled, and those that have yet to hear of a controller that is back.
+func (m *Mux) reviewSenders(now time.Time) {
+	live := m.transport.Access.Plan.Live(now)
+	var unplanned []uint64
+	for id, s := range m.streams {
+		if o := &s.out; o.counted > 0 && now.Sub(o.moved) >= stallTime {
+			o.stalled = o.queued == 0 || now.Sub(m.transport.Heard(s.peer)) >= silenceTime
+			s.recount()
+		}
+		if live && !s.planned && s.out.issued > 0 {
+			unplanned = append(unplanned, id)
+		}
+	}
+	slices.Sort(unplanned)
+	for _, id := range unplanned {
+		m.streams[id].followPlan(now)
+	}
+}
+
+// followPlan gives the stream to the controller's routes, with the chunks that the transport has already.
+func (s *Stream) followPlan(now time.Time) {
+	s.planned = true
+	for i := range s.out.issued {
+		s.mux.transport.Replan(now, &(*s.out.chunks.At(i)).message)
+	}
 }
 
 // pressure returns the share of the allowance for data out of order that is in use.
@@ -94,7 +136,10 @@ type sender struct {
 	written  uint64
 	limit    uint64 // of the far end's window
 	tag      int64
-	rested   uint64 // written, when it last had nothing in flight
+	rested   uint64    // written, when it last had nothing in flight
+	moved    time.Time // when it last gave the transport a chunk
+	stalled  bool      // it has long waited for its reader, or for a silent peer
+	counted  int       // its part of the pool's unsent
 	ended    bool
 	err      error
 }
@@ -161,13 +206,11 @@ func (o *sender) mostUnsent(now time.Time) int {
 	return int(min(max(o.acked.rate(now)*unsentTime.Seconds(), baseUnsent), unsentMemory/2))
 }
 
-// mayBorrow reports whether the stream may take a chunk from the reserve. Stalled readers can fill the pool, so
-// that is for streams whose readers have opened their windows. Some of those will
-// stall too, so no peer's streams get more of it than they leave to the others.
+// mayBorrow reports whether the stream may take a chunk from the reserve: its reader must have opened its window.
 func (s *Stream) mayBorrow() bool {
 	o, pool := &s.out, &s.mux.send
 	reading := o.limit > baseWindow && o.written < o.limit && len(o.shelved) == 0
-	return reading && pool.borrowedBy[s.peer] < pool.limit/reserveShare-pool.borrowed
+	return reading && pool.room(pool.limit/reserveShare, s.peer) > 0
 }
 
 func (c *chunk) borrow() {
@@ -175,23 +218,18 @@ func (c *chunk) borrow() {
 	c.stream.mux.send.lend(c.stream.peer, cap(c.buffer.B))
 }
 
-func (p *sendPool) lend(to mesh.Host, bytes int) {
-	p.borrowed += bytes
-	p.borrowedBy[to] += bytes
-}
-
 // Withdraw says that the writer has given up on what Write did not take.
 func (s *Stream) Withdraw() { s.offer(0) }
 
 func (s *Stream) offer(n int) {
-	*s.unsent() += n - s.out.offered
 	s.out.offered = n
+	s.recount()
 }
 
 func (s *Stream) buffer(n int) {
 	s.out.buffered += n
 	s.mux.send.buffered += n
-	*s.unsent() += n
+	s.recount()
 }
 
 // tail returns the last chunk, if the transport has not been given it.
@@ -258,7 +296,9 @@ func (s *Stream) issue(now time.Time) {
 		if c.last {
 			kind = kindLast
 		}
-		s.planned = s.planned || t.Access.Plan.Live(now)
+		if !s.planned && t.Access.Plan.Live(now) {
+			s.followPlan(now)
+		}
 		if s.planned {
 			mode = transport.Planned
 		}
@@ -269,6 +309,7 @@ func (s *Stream) issue(now time.Time) {
 		c.resumes = o.resumes
 		o.issued++
 		o.queued++
+		o.moved, o.stalled = now, false
 		s.buffer(-c.size)
 		t.Send(now, &c.message)
 	}

@@ -80,6 +80,9 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	p.flights.Push(f)
 	if m.Class != wire.Control {
 		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
+		m.peer.inFlight += m.size
+	} else if m.isRequest() {
+		t.routes[m.To.Site].requests++
 	}
 	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
@@ -107,6 +110,9 @@ func (t *Transport) land(f *flight) bool {
 	f.landed, t.dirty = true, true
 	if f.message.Class != wire.Control {
 		f.path.inFlight -= f.message.size
+		f.message.peer.inFlight -= f.message.size
+	} else if f.message.isRequest() {
+		t.routes[f.message.To.Site].requests--
 	}
 	return true
 }
@@ -136,8 +142,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			case shelves: // it is wanted now, and so must not go behind the others
 				t.retryLater(now, f)
 			default:
-				m.refusals++
-				t.retryLater(now, f)
+				t.refused(now, f)
 			}
 			continue
 		}

@@ -52,6 +52,8 @@ type peer struct {
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
+	held         queue // while it lags: see lag.go
+	inFlight     int   // bytes of chunks
 	acks         acks
 	ways         scouting
 }
@@ -233,7 +235,8 @@ func (t *Transport) tickPeers(now time.Time) {
 		for p.parked.Len() > 0 && p.parked.messages[0].dead() {
 			t.Cancel(p.parked.messages[0]) // it was for a process that has been replaced
 		}
-		p.attended = p.watchers > 0 || p.parked.Len() > 0
+		t.releaseHeld(now, p)
+		p.attended = p.watchers > 0 || p.parked.Len()+p.held.Len() > 0
 		switch {
 		case !p.attended:
 		case !p.ready() && (p.parked.Len() > 0 || p.unanswered < eagerHellos):

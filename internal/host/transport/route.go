@@ -22,11 +22,12 @@ const (
 // route is all that is bound for one site, and the ways there.
 type route struct {
 	to     mesh.Site
-	queues [backgroundRank + 1][Modes]queue
+	queues [requestRank + 1][Modes]queue
 	paths  []*path // every one lately used
 	pass   float64 // the weighted round robin's clock
 
 	yield      yield
+	requests   int // in flight
 	mostRelays int // that the site's row has listed
 
 	stale    bool
@@ -45,7 +46,7 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
 	default:
-		t.routes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)
+		t.routes[m.To.Site].queues[m.rank()][m.Mode].add(m)
 		t.dirty = true
 	}
 }
@@ -70,15 +71,20 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 		t.enqueue(now, m)
 		return true
 	}
+	if t.holdBack(now, m) {
+		return true
+	}
 	choose := t.choose
 	if m.Background {
 		choose = t.chooseBackground
+	} else if m.isRequest() {
+		choose = t.chooseForRequest
 	}
 	w := choose(now, t.route(now, r.to), q)
 	if w.relay == nil {
 		return false
 	}
-	m.leaveQueue()
+	q.take(m)
 	if m.Class != wire.Control {
 		for class := range r.queues {
 			for mode := range r.queues[class] {

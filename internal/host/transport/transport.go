@@ -80,6 +80,8 @@ type Message struct {
 	Everywhere bool
 	// Avoid is the sites that a detour should not pass through. The shortest path may, and so may a message that keeps failing.
 	Avoid mesh.SiteSet
+	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and request.go.
+	Topic uint64
 
 	done      bool
 	sent      bool
@@ -94,6 +96,9 @@ type Message struct {
 	failedBy  []*access.Relay // since it last tried them all
 	queue     *queue          // that it waits in, if any
 	place     int             // in that
+	earlier   *Message        // its neighbours there, in order of arrival
+	later     *Message
+	overdue   bool // it is next there, whatever its priority
 	peer      *peer
 	epoch     uint32 // the peer's, when the message was sent
 }
@@ -181,6 +186,7 @@ type Transport struct {
 	flights     map[uint64]*flight
 	crowds      crowds
 	delayed     []delay
+	backoffs    []*backoff
 	states      []state
 	counter     uint64 // numbers flights, and orders messages
 	turn        int    // the route that is served first
@@ -253,6 +259,17 @@ func (t *Transport) Send(now time.Time, m *Message) {
 
 // Resend queues a message that its owner shelved.
 func (t *Transport) Resend(now time.Time, m *Message) { t.enqueue(now, m) }
+
+// Replan lets a chunk that was sent in another mode follow the controller's routes from now on.
+func (t *Transport) Replan(now time.Time, m *Message) {
+	if !t.cfg.Multipath {
+		return
+	}
+	m.Mode = Planned
+	if m.queue != nil {
+		t.enqueue(now, m)
+	}
+}
 
 // Ping sends a message that the far transport acknowledges by itself.
 func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
@@ -414,9 +431,10 @@ func (t *Transport) Tick(now time.Time) {
 	}
 	t.tickPeers(now)
 	t.tickFlights(now)
+	t.tickBackoffs(now)
 	t.tickScouts(now)
 	t.tickStates(now)
-	if len(t.flights) > 0 || len(t.delayed) > 0 {
+	if len(t.flights) > 0 || len(t.delayed) > 0 || len(t.backoffs) > 0 {
 		t.TickBy(now.Add(busyTick))
 	}
 	t.dirty = true

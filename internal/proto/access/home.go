@@ -150,19 +150,36 @@ func (c *Client) PathTo(to mesh.Site) []mesh.Site {
 		return path
 	}
 	// Along a chain of slow links, rows are old when they arrive. Where the chain has broken, a younger one says so.
-	return c.Table.Shortest(c.site, to, func(from, to mesh.Site) bool {
+	lastSeenUp := func(from, to mesh.Site) bool {
 		return c.LinkUp(from, to) || (from != c.site && c.Table[from].Age < mesh.NeverHeard && c.Table[from].Links[to].Up)
+	}
+	if path := c.Table.Shortest(c.site, to, lastSeenUp); path != nil {
+		return path
+	}
+	return c.Table.Shortest(c.site, to, func(from, to mesh.Site) bool {
+		return lastSeenUp(from, to) || (from == c.site && c.onlyBySibling(to))
 	})
+}
+
+// onlyBySibling reports whether the site has lanes to another, but only at relays that this client cannot hear. Any relay passes frames on to those.
+func (c *Client) onlyBySibling(to mesh.Site) bool {
+	unheard := func(id uint8) bool {
+		r := c.Relay(id)
+		return r != nil && !r.alive && !r.spared
+	}
+	return slices.ContainsFunc(c.Table[c.site].Relays, unheard) && !c.Up(to) && c.Table.Up(c.site, to) && c.Nth(0) != nil
 }
 
 // First returns the relay that should take a frame along a route, and whether
 // there is credit for a chunk; nil if there is no way.
 func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) bool) (*Relay, bool) {
 	if len(route) > 1 {
-		return c.Pick(route[1], class, avoid)
+		if r, room := c.Pick(route[1], class, avoid); r != nil || !c.onlyBySibling(route[1]) {
+			return r, room
+		}
 	}
 	r := c.next(c.place, func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) })
-	return r, r != nil
+	return r, r != nil && (len(route) == 1 || r.queued(route[1], class) == 0)
 }
 
 // Firsts returns every relay that could take a frame along a route, those that would be chosen sooner first.
@@ -171,8 +188,9 @@ func (c *Client) Firsts(route []mesh.Site) (relays []*Relay) {
 	if len(route) > 1 {
 		first = mesh.FirstLane(c.site, route[1], len(c.widths), len(c.relays))
 	}
+	anyRelay := len(route) == 1 || c.onlyBySibling(route[1])
 	for i := range c.relays {
-		if r := c.relays[(first+i)%len(c.relays)]; r.alive && (len(route) == 1 || r.carries(route[1])) {
+		if r := c.relays[(first+i)%len(c.relays)]; r.alive && (anyRelay || r.carries(route[1])) {
 			relays = append(relays, r)
 		}
 	}

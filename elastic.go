@@ -240,12 +240,15 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 // StateWanted reports whether a site that is catching up waits for [Group.ShareState].
 // Ask after every step, committed or aborted, once its results have been applied. It is false
 // while a sealed step has committed and [Step.Commit] has yet to say so.
+//
+// It is also true after the job's first commit. The founders' states are then compared, and
+// if their bytes differ, [Job.Begin] returns [ErrJobLost] from a round trip later.
 func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	elastic := j.core.Elastic()
-	if elastic == nil || !elastic.StateWanted(g.number) || j.committedUnheardLocked() {
+	if elastic == nil || !(elastic.StateWanted(g.number) || elastic.FirstStateWanted(g.number)) || j.committedUnheardLocked() {
 		return false
 	}
 	j.wanted[g.number] = elastic.Applied()
@@ -298,6 +301,7 @@ func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 			inTime = commits == elastic.Applied()
 			elastic.ShareState(g.number, commits, blob)
 		})
+		g.compareIfFirst(commits, state)
 	}
 	return inTime
 }

@@ -66,6 +66,7 @@ def join(
     # A site that is very late costs the grace and the fetch of one result. Off because it changes what is trained:
     # set it when sites are now and then later than a step's sync takes (journal/grace.md).
     grace: float | None = None,
+    check_founders: bool = True,
     keep_results: bool = True,
     rejoin: bool = True,
     patience: float | None = None,
@@ -101,6 +102,8 @@ def join(
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
         grace: Seconds for which an elastic job's step waits for a late site, once ``min_sites`` are in it. It then commits without
             that site's inputs. The site gets the results all the same, and finds itself missing from Job.members.
+        check_founders: Want an elastic job's state after its first commit, and lose the job if the sites' differ.
+            Turn it off if equal states may differ in their bytes.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
         rejoin: If False, nobody will take the place of a rank that has gone. So one that leaves aborts the next
             step, as one that dies does, and the abort's ``cause`` is "left". And the ranks of a fixed job outlast an agent that
@@ -141,6 +144,7 @@ def join(
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
+        "check_founders": check_founders and min_sites > 0,
         "exclude_late": exclude_late,
         "grace_ms": max(milliseconds(grace), 1) if grace else 0,
     }

@@ -18,6 +18,8 @@ type Elastic struct {
 
 	retired bool
 
+	founders founders
+
 	// current says that the caller's state is the job's after applied commits.
 	current bool
 	applied uint64

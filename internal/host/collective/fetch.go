@@ -9,9 +9,10 @@ import (
 
 // The kinds of blob, and what their numbers count.
 const (
-	blobResult  = iota + 1 // of one operation, in the step of that number
-	blobState              // a group's, after so many commits
-	blobResults            // all of a group's, in the last of so many commits
+	blobResult    = iota + 1 // of one operation, in the step of that number
+	blobState                // a group's, after so many commits
+	blobResults              // all of a group's, in the last of so many commits
+	blobFirstHash            // of a group's state after the first commit
 )
 
 // Fetch asks a group's other members for the result of one of its operations in
@@ -41,6 +42,8 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 	switch {
 	case j == nil:
 		return nil, false
+	case j.elastic != nil && name.Kind == blobFirstHash:
+		return j.elastic.findFirstHash(name)
 	case j.elastic != nil:
 		return j.elastic.find(name)
 	// Only the last commit's buffers may be read. Earlier ones have been given back, and may have been unmapped.

@@ -87,6 +87,7 @@ type jobSpec struct {
 	Layout        string                 `json:"layout"`
 	ExcludeLate   bool                   `json:"exclude_late"`
 	GraceMS       int64                  `json:"grace_ms"`
+	CheckFounders bool                   `json:"check_founders"`
 	NoRejoin      bool                   `json:"no_rejoin"`      // nobody will take the place of a rank that has gone
 	Outlasts      bool                   `json:"outlasts_agent"` // see resume.go
 	Follows       bool                   `json:"follows_agent"`  // a join that waits goes on at the next agent, and so does an elastic job: see retire.go

@@ -283,6 +283,9 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
+	if !spec.CheckFounders {
+		j.lib.SkipFounderCheck()
+	}
 	r.sites = j.lib.Sites()
 	if j.elastic() && spec.Ticket != nil && spec.Ticket.Sites != nil {
 		r.sites = spec.Ticket.Sites

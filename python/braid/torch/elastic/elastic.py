@@ -83,6 +83,7 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
         # The agent pairs ranks by their hosts, and what a rank carries follows from its number.
         "layout": "" if hosts == sorted(hosts) else str([places.index(host) for host in hosts]),
         "exclude_late": True,
+        "check_founders": False,  # the start gives them one state
         "timeout": dist.default_pg_timeout.total_seconds(),
     }
     join = functools.partial(run.join, run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})

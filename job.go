@@ -403,6 +403,10 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 	s := &Step{job: j}
 	var refusal error
 	err := j.await(ctx, func(now time.Time) bool {
+		refusal = j.checkFoundersLocked()
+		if refusal != nil {
+			return true
+		}
 		if j.doubt != nil && !j.doubt.step.told && !j.behindLocked() {
 			refusal = fmt.Errorf("call Resolve first: %w", j.doubt)
 			return j.core.Ledger().Err() == nil

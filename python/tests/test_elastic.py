@@ -247,3 +247,17 @@ def test_a_site_that_returns_with_another_local_size_is_refused(team):
     with pytest.raises(braid.BraidError, match="this site has 1 ranks"):
         braid.join(team.name, agent=team.sockets["north"], **{**team.options, "local_size": 1})
     assert all((total == 3).all() for total in each(add, members))
+
+
+def test_founders_with_different_states_are_refused(team):
+    def is_refused(job):
+        with job:
+            try:
+                while job.commits < 500 and job.members == SITES:
+                    job.barrier()
+                    if job.state_wanted:
+                        job.share_state(np.array([job.site == "north"]))
+            except braid.JobLostError as error:
+                return "another state" in str(error)
+
+    assert any(each(is_refused, team.join(min_sites=1, patience=PATIENT)))  # the first to stop ends the others' loops

@@ -29,7 +29,7 @@ def test_a_late_site_gets_the_average_of_the_others_and_keeps_its_state(team):
                 done.release()
         return members
 
-    east, west, north = each(train, team.join(min_sites=2, grace=0.5, patience=PATIENT))
+    east, west, north = each(train, team.join(min_sites=2, grace=0.5, patience=PATIENT, check_founders=False))
     assert east == west == north and east[:2] == [SITES, ["east", "west"]]
 
 

@@ -10,4 +10,4 @@
 
 **What is left.** A member that takes longer than that over each try, where another takes no time, still falls behind while the root is away.
 
-**Test.** `TestRetriesOfABroadcastFromALostSiteAreFew` in the simulator.
+**Test.** `TestRetriesOfABroadcastFromALostSiteAreFew` in the simulator. `TestASlowMemberKeepsUpWithRetriesOfABroadcast` shows what is left, and is expected to fail.

@@ -261,3 +261,10 @@ def test_founders_with_different_states_are_refused(team):
                 return "another state" in str(error)
 
     assert any(each(is_refused, team.join(min_sites=1, patience=PATIENT)))  # the first to stop ends the others' loops
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: state-without-a-date")
+def test_a_state_needs_its_date(team):
+    job = each(lambda job: job.barrier() or job, team.join(min_sites=2, patience=PATIENT))[0]
+    with pytest.raises(TypeError, match="after"):
+        job.share_state(np.zeros(1))

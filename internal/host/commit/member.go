@@ -304,7 +304,10 @@ func (m *Member) lead() bool {
 		m.gathering.judgeOffers()
 		m.borrow()
 	}
-	if m.consultRelays() || (m.inView() && m.decide()) {
+	if changed := m.consultRelays(); changed || (m.hasJoined && m.views.fenced) {
+		return changed
+	}
+	if m.inView() && m.decide() {
 		return true
 	}
 	past := m.pooled(m.neighbours)
@@ -328,12 +331,12 @@ func (m *Member) lead() bool {
 // decide does a delegate's work on the open step, and reports whether that has ended.
 func (m *Member) decide() bool {
 	r, v := &m.round, &m.views
-	if !r.checking && !r.openedAt.IsZero() {
+	if !r.checking && r.readyToCheck() {
 		r.checking = true
 		v.keeper.Open(m.now)
 	}
 	r.unchecked = v.checkWait(&m.cfg)
-	r.tally(!v.sealed && v.keeper.Passed() && !m.quorumLost(m.gone(m.view))) // then only a vote that is held back can save the job
+	r.tally(!v.sealed && r.checking && v.keeper.Passed() && !m.quorumLost(m.gone(m.view))) // then only a vote that is held back can save the job
 	if f := r.refusal(len(v.proposer.Stalled()) > 0); f.exists() && !r.refused.exists() {
 		m.refuse(f)
 		r.tally(false)
@@ -373,7 +376,9 @@ func (m *Member) consultRelays() bool {
 		return m.learn(v.run, later)
 	case !m.hasJoined:
 	case v.fenced:
-		m.Dismiss()
+		if !m.round.own.voted || v.heardOut(m.now, m.cfg.Reading) {
+			m.Dismiss()
+		}
 	case v.keeper.Closed() && !m.leaving && m.cfg.Reading.finish(m.now):
 		m.failure = lost
 	}

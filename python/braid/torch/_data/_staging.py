@@ -24,6 +24,11 @@ _PORTABLE = 1  # cudaHostRegisterPortable: the pages are pinned for every GPU
 _pinned: dict[int, int] = {}  # bytes, by address
 
 
+def local(tensor: Any) -> Tensor:
+    """This rank's shard of it."""
+    return tensor.to_local() if hasattr(tensor, "to_local") else tensor
+
+
 def raw(tensor: Tensor) -> Tensor:
     """A contiguous tensor's bytes, which every backend can move whatever its dtype."""
     return tensor.as_strided((tensor.numel(),), (1,)).view(torch.uint8)

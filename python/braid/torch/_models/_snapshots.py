@@ -26,28 +26,30 @@ def _checksums(shard: Tensor) -> Tensor | np.int64:
     if not flat.numel():
         return flat
     if flat.is_cpu and type(flat) is Tensor:  # six times as fast there
-        return np.int64(zlib.crc32(raw(flat).numpy().data))
+        return np.int64(zlib.crc32(np.from_dlpack(raw(flat)).data))  # numpy() would forbid resizing it
     return word_sums(flat)
 
 
 class Weights:
-    """Checksums of all the bits of those that are trained, since a write through .data leaves no other trace."""
+    """Checksums of all the bits of some parameters, since a write through .data leaves no other trace."""
 
     def __init__(self, parameters: Iterable[Tensor] = ()) -> None:
-        self._trained = [parameter for parameter in parameters if parameter.requires_grad and not parameter.is_meta]
-        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._trained}
+        self._parameters = [parameter for parameter in parameters if not parameter.is_meta]
+        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._parameters if parameter.requires_grad}
         self._sums = self._read()
 
     def were_written(self, parameters: Iterable[Tensor]) -> bool:
-        """Of these, which leave out any that a forward pass has since been found to write."""
-        return any(own_version_of(p) != self._versions[id(p)] for p in parameters if id(p) in self._versions)
+        """Whether these are other parameters, or one that is trained has been written in place."""
+        now = [parameter for parameter in parameters if not parameter.is_meta]
+        is_replaced = set(map(id, now)) != set(map(id, self._parameters))
+        return is_replaced or any(own_version_of(p) != self._versions[id(p)] for p in now if id(p) in self._versions)
 
     def differ(self) -> bool:
         return any(now.tolist() != old.tolist() for now, old in zip(self._read(), self._sums))
 
     @torch.no_grad()
     def _read(self) -> list[Tensor | np.int64]:
-        return [_checksums(local(full_precision(parameter))) for parameter in self._trained]
+        return [_checksums(local(full_precision(parameter))) for parameter in self._parameters]
 
 
 class Buffers:

@@ -12,6 +12,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ...errors import BraidError
 from .._compat.autograd import NO_PASS, backward_pass
+from .._data._staging import local as local
 
 Tensor = torch.Tensor
 
@@ -19,11 +20,6 @@ _ADVICE = (
     "the last try was not finished, and left gradients that are neither the old nor the new: "
     "call zero_grad(), after any iteration(), and do the whole iteration again, every accumulated pass included"
 )
-
-
-def local(tensor: Any) -> Tensor:
-    """This rank's shard of it."""
-    return tensor.to_local() if hasattr(tensor, "to_local") else tensor
 
 
 def is_clear(parameter: Tensor) -> bool:

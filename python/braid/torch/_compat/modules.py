@@ -1,0 +1,20 @@
+"""What a torch.nn.Module keeps in its attributes."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import torch
+
+_PYTORCHS = vars(torch.nn.Module()).keys() - {"_buffers", "_non_persistent_buffers_set"}
+
+
+def own_state(module: torch.nn.Module) -> list[Any]:
+    """The containers of its buffers, and the attributes that its class or the script has given it."""
+    return [value for name, value in vars(module).items() if name not in _PYTORCHS]
+
+
+def outline(module: torch.nn.Module) -> object:
+    """It compares equal for as long as the module has the same children, as many hooks, and parameters of the same names."""
+    hooks = module._forward_pre_hooks, module._forward_hooks, module._backward_pre_hooks, module._backward_hooks
+    return dict(module._modules), list(map(len, hooks)), {name for name, value in module._parameters.items() if value is not None}

@@ -1,0 +1,125 @@
+"""All that a model's modules hold but their weights, as it was when a try began.
+
+A forward pass may renew a buffer together with a plain attribute that describes it. To put back only one would tear them apart.
+So buffers and attributes all go back, with the contents of their containers, tensors and arrays. What cannot go back is
+compared, so that the retry can be refused: a module's hooks, children and parameters' names, and the attributes of other objects.
+"""
+
+from __future__ import annotations
+
+import functools
+from collections import deque
+from collections.abc import Callable, Iterable
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+import torch
+
+from .._compat import modules as _modules
+from .._data._staging import local
+
+Tensor = torch.Tensor
+
+_SCALARS = type(None), int, float, complex, str, bytes
+_MACHINERY = "torch.", "braid.", "logging", "threading"  # the modules of classes whose objects are no state of a model's
+
+
+class Contents:
+    """Taking it makes the host wait for no device."""
+
+    @torch.no_grad()
+    def __init__(self, modules: Iterable[torch.nn.Module] = ()) -> None:
+        self._undos: list[Callable[[], None]] = []
+        self._outlines = {module: _modules.outline(module) for module in modules}
+        self._objects: list[tuple[object, dict[str, Any]]] = []
+        todo: list[Any] = []
+        for module in self._outlines:
+            self._save_container(vars(module))
+            todo += _modules.own_state(module)
+        seen: set[int] = set()
+        while todo:
+            value = todo.pop()
+            if not isinstance(value, _SCALARS) and id(value) not in seen:
+                seen.add(id(value))
+                todo += self._save(value)
+
+    def lasting_change(self) -> str:
+        """Something that has changed and cannot be put back, or ""."""
+        for module, outline in self._outlines.items():
+            if _modules.outline(module) != outline:
+                return f"the hooks, children or parameters of its {type(module).__name__}"
+        for owner, before in self._objects:
+            now = vars(owner)
+            for name in before.keys() | now.keys():
+                if not _is_same(before.get(name), now.get(name)):
+                    return f"{type(owner).__name__}.{name}"
+        return ""
+
+    @torch.no_grad()
+    def put_back(self) -> None:
+        for undo in self._undos:
+            undo()
+
+    def _save(self, value: Any) -> Iterable[Any]:
+        """Returns what it holds."""
+        if isinstance(value, Tensor):
+            if not (value.requires_grad or isinstance(value, torch.nn.Parameter)) and _has_memory(shard := local(value)):
+                self._undos.append(functools.partial(_put_back_tensor, shard, shard.data, shard.clone()))
+        elif isinstance(value, np.ndarray):
+            if value.flags.writeable and not isinstance(value, np.memmap):
+                self._undos.append(functools.partial(np.copyto, value, value.copy()))
+        elif isinstance(value, tuple):
+            return value
+        elif isinstance(value, (dict, list, set, deque)):
+            items = list(value.values() if isinstance(value, dict) else value)
+            if not any(isinstance(item, torch.nn.Parameter) for item in items):  # FSDP2 swaps those, as in an RNN's list
+                self._save_container(value)
+            return items
+        elif hasattr(value, "__dict__") and not isinstance(value, (type, ModuleType, torch.nn.Module)):
+            if not type(value).__module__.startswith(_MACHINERY):
+                self._objects.append((value, dict(vars(value))))
+        return ()
+
+    def _save_container(self, container: Any) -> None:
+        self._undos.append(functools.partial(_refill, container, _items(container)))
+
+
+def _items(container: Any) -> list[Any]:
+    return [*container.keys(), *container.values()] if isinstance(container, dict) else list(container)
+
+
+def _is_same(a: Any, b: Any) -> bool:
+    return a is b or (isinstance(a, _SCALARS) and type(a) is type(b) and a == b)
+
+
+def _refill(container: Any, items: list[Any]) -> None:
+    """Only if it has changed, since it may be of a class that cannot."""
+    now = _items(container)
+    if len(now) == len(items) and all(map(_is_same, now, items)):
+        return
+    container.clear()
+    if isinstance(container, dict):
+        for key, value in zip(items, items[len(items) // 2 :], strict=False):
+            container[key] = value
+    elif isinstance(container, set):
+        container.update(items)
+    else:
+        container.extend(items)
+
+
+def _has_memory(tensor: Tensor) -> bool:
+    is_freed = type(tensor) is Tensor and tensor.layout == torch.strided and tensor.numel() and not tensor.untyped_storage().nbytes()
+    return not (tensor.is_meta or tensor.is_nested or is_freed or torch.nn.parameter.is_lazy(tensor))
+
+
+def _put_back_tensor(tensor: Tensor, memory: Tensor, values: Tensor) -> None:
+    """A pass may have resized it, or given it other memory through .data."""
+    with torch.inference_mode(tensor.is_inference()):
+        if tensor.layout != torch.strided:
+            tensor.copy_(values)
+            return
+        if type(tensor) is Tensor:
+            tensor.data = memory
+        if not torch.equal(memory, values):  # it may be read-only, or expanded
+            memory.copy_(values)

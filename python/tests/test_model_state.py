@@ -1,0 +1,101 @@
+"""A try that is begun again finds its model as it was, or is refused."""
+
+import types
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from faults import abort_at_call
+from sites import failed, network
+from worlds import batch, results, run, shards, wrap
+
+import braid.torch
+
+
+class Stateful(torch.nn.Module):
+    """Each method changes something in a forward pass, and returns what the loss is to be scaled by."""
+
+    def __init__(self, change):
+        super().__init__()
+        self.layers, self.change = network(), change
+        self.teacher = torch.nn.Linear(1, 1).requires_grad_(False)
+        self.register_buffer("cache", torch.ones(1), persistent=False)
+        self.register_buffer("none", None)
+        self.register_buffer("empty", torch.empty(0))
+        self.length, self.history, self.plain, self.array = 1, {"calls": []}, torch.ones(1), np.ones(1)
+        self.helper = types.SimpleNamespace(calls=0)
+
+    def forward(self, x):
+        return getattr(self, self.change)() * self.layers(x).square().mean()
+
+    def renews_a_cache(self):
+        if self.length < 3:
+            self.register_buffer("cache", torch.ones(3), persistent=False)
+            self.length = 3
+        return self.cache.sum()
+
+    def fills_a_buffer_that_was_none(self):
+        self.none = torch.zeros(1) if self.none is None else self.none
+        return self.none.add_(1).sum()
+
+    def resizes_a_buffer(self):
+        return self.empty.resize_(len(self.empty) + 1).fill_(1).sum()
+
+    def registers_a_buffer(self):
+        if not hasattr(self, "new"):
+            self.register_buffer("new", torch.zeros(1))
+        return self.new.add_(1).sum()
+
+    def counts_in_attributes(self):
+        self.length += 1
+        self.history["calls"].append(None)
+        self.array += 1
+        return (self.length + len(self.history["calls"]) + self.plain.add_(1).sum() + self.array.sum()) / 10
+
+    def moves_frozen_weights(self):
+        self.teacher.weight.data.add_(1)
+        return 1
+
+    def counts_in_another_object(self):
+        self.helper.calls += 1
+        return self.helper.calls
+
+    def adds_a_hook(self):
+        self.layers.register_forward_hook(lambda module, inputs, output: output / 2)
+        return 1
+
+
+def train(kind, change, fails_in):
+    model = wrap(Stateful(change), kind)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for i in range(3):
+        for fails in [True] * (i in fails_in) + [False]:
+            braid.torch.iteration((change, len(fails_in), i))
+            optimizer.zero_grad()
+            loss = model(batch(i))
+            if fails:
+                with abort_at_call(1, dist.get_rank() == 0), pytest.raises(braid.AbortedError):
+                    loss.backward()
+        loss.backward()
+        optimizer.step()
+    return shards(model.state_dict().values())
+
+
+def all_that_can_be_put_back(kind):
+    changes = "renews_a_cache", "fills_a_buffer_that_was_none", "resizes_a_buffer", "registers_a_buffer", "counts_in_attributes"
+    torch.testing.assert_close(*({change: train(kind, change, fails_in) for change in changes} for fails_in in ([0, 2], [])))
+
+
+@pytest.mark.parametrize("kind", ["ddp", "hsdp"])
+def test_buffers_and_attributes_are_put_back(lab, tmp_path, kind):
+    results(lab, tmp_path, all_that_can_be_put_back, kind=kind)
+
+
+@pytest.mark.parametrize("kind", ["ddp", "hsdp"])
+@pytest.mark.parametrize(
+    "change, words",
+    [("moves_frozen_weights", "even frozen"), ("counts_in_another_object", "SimpleNamespace.calls"), ("adds_a_hook", "hooks")],
+)
+def test_what_cannot_be_put_back_is_refused(lab, tmp_path, kind, change, words):
+    assert failed(run(lab, tmp_path, train, kind=kind, change=change, fails_in=[1]), "JobLostError", words)

@@ -126,6 +126,9 @@ for age in range(2):
 for seeds, way, who in itertools.product(SEEDS, WAYS, RIGHT | WRONG):
     assert is_refused(start(SEEDS[seeds], WAYS[way], (RIGHT | WRONG)[who])) == (who in WRONG), (seeds, way, who)
 
+for way, who in itertools.product(["torch.load, loading", "safetensors, by_hand", "dcp"], RIGHT | WRONG):
+    assert is_refused(start(SITE, WAYS[way], (RIGHT | WRONG)[who]).requires_grad_(False).append(nn.Linear(1, 1))) == (who in WRONG), (way, who)
+
 # A script may seed again once it has made its model.
 for before, after in itertools.product(SEEDS.values(), repeat=2):
     model = start(before, None, None)

@@ -99,15 +99,14 @@ def around_joins(block: Callable[[list[Any], bool], None]) -> None:
     Join.__enter__, Join.__exit__ = entering, leaving
 
 
-def after_each_broadcast(wrapped: Callable[[DistributedDataParallel], None]) -> None:
-    """Call ``wrapped`` at the end of DDP's constructor, unless that has left each rank its own weights."""
+def after_each_wrapping(wrapped: Callable[[DistributedDataParallel, bool], None]) -> None:
+    """Call ``wrapped`` at the end of DDP's constructor, with whether that has given every rank the weights of one."""
     construct = DistributedDataParallel.__init__
 
     @functools.wraps(construct)
     def constructing(ddp: Any, *args: Any, **kwargs: Any) -> None:
         construct(ddp, *args, **kwargs)
-        if inspect.signature(construct).bind(ddp, *args, **kwargs).arguments.get("init_sync", True):
-            wrapped(ddp)
+        wrapped(ddp, inspect.signature(construct).bind(ddp, *args, **kwargs).arguments.get("init_sync", True))
 
     DistributedDataParallel.__init__ = constructing
 

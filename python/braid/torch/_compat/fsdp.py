@@ -35,6 +35,11 @@ def _calling(class_name: str) -> Any:
     return None
 
 
+def named_shards(group: Any) -> list[tuple[str, Any]]:
+    """The sharded parameters of what calling_fsdp() gives."""
+    return [(param._param_fqn, param.sharded_param) for param in group.fsdp_params]
+
+
 def is_taken_over(group: Any) -> bool:
     return "post_backward" in vars(group)
 

@@ -35,6 +35,7 @@ _AFTER_A_JOIN = (
     "give all ranks the same after it, or set BRAID_GUARD=0"
 )
 _starts: weakref.WeakKeyDictionary[DistributedDataParallel, _start.Start] = weakref.WeakKeyDictionary()
+_numbers: weakref.WeakKeyDictionary[DistributedDataParallel, int] = weakref.WeakKeyDictionary()
 _models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
 
 
@@ -46,7 +47,7 @@ def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
 def watch_new_models() -> None:
     torch.nn.modules.module.register_module_module_registration_hook(_adopt)
     _start.follow_loads()
-    _compat.ddp.after_each_broadcast(_compare_starts)
+    _compat.ddp.after_each_wrapping(_finish_wrapping)
     _compat.ddp.around_each_forward(_prepare_forward, _finish_forward)
     _compat.ddp.around_buffer_broadcasts(_broadcast_buffers)
     _compat.ddp.before_each_reduction(_expect_gradients)
@@ -66,11 +67,13 @@ def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
             _starts[parent] = _start.Start(child, parent.process_group.rank())
 
 
-def _compare_starts(ddp: DistributedDataParallel) -> None:
-    """Not of what a forward pass may write, which may differ between the sites' checkpoints of one iteration."""
-    if start := _starts.pop(ddp, None):
+def _finish_wrapping(ddp: DistributedDataParallel, has_broadcast: bool) -> None:
+    """Rows that max_norm has scaled are not compared, as they differ between the sites' checkpoints of one iteration."""
+    if (start := _starts.pop(ddp, None)) and has_broadcast:
         renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
-        start.compare(ddp.process_group, [(n, p) for n, p in named if p.requires_grad and id(p) not in renormed and n not in ddp.parameters_to_ignore])
+        start.compare(ddp.process_group, [(n, p) for n, p in named if id(p) not in renormed and n not in ddp.parameters_to_ignore])
+    if sync := _sync_of(ddp):
+        _numbers[ddp] = next(sync.model_numbers)
 
 
 def _check_builtin_hook(ddp: DistributedDataParallel, kind: Any) -> None:
@@ -83,6 +86,12 @@ def _model_of(ddp: Any) -> _Model | None:
     if isinstance(ddp, DistributedDataParallel) and _sync_of(ddp) and ddp not in _models:
         _models[ddp] = _Model(ddp)
     return _models.get(ddp) if isinstance(ddp, DistributedDataParallel) else None
+
+
+def weights_to_compare(ddp: Any) -> Named:
+    """Those that its backward passes compare, if it is a DDP model on one of Braid's groups."""
+    model = _model_of(ddp)
+    return model._compared() if model and model._watch.compares else []
 
 
 def _note_join(joinables: list[Any], entered: bool) -> None:
@@ -160,7 +169,7 @@ class _Model(Recoverer):
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._is_undone = False  # the calls of its last forward pass have been
-        self._passes = Passes(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings)
+        self._passes = Passes(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings, f"model {_numbers.get(ddp)}")
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.autograd.NO_PASS  # that added to its gradients

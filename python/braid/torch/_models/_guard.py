@@ -114,10 +114,11 @@ class Guard:
     Attributes:
         wait: How many steps must commit before the next comparison. It must be the same at every rank.
         advice: What a DivergedError tells the user to do, if not the usual.
+        peers: How many guards share the time that comparisons may take, this one included.
     """
 
     def __init__(self, sync: Sync, teams: int) -> None:
-        self.wait, self.advice = 0, ""
+        self.wait, self.advice, self.peers = 0, "", 1
         self._sync, self._teams, self._team = sync, teams, sync.site.sending.rank % teams
         self._names: list[str] = []
         self._digests: list[int] = []
@@ -154,7 +155,7 @@ class Guard:
             self._loose = [(name, value.digests.cpu()) for name, value in named if isinstance(value, Loose)]
             named = [(name, value) for name, value in named if not isinstance(value, Loose)]
             self._names, self._digests = [name for name, _ in named], [digest(value) for _, value in named]
-        wait = math.floor((self._spent + _SENDING_COST) / _SHARE * self._steps / (began - self._since))
+        wait = math.floor((self._spent + _SENDING_COST) * self.peers / _SHARE * self._steps / (began - self._since))
         self._steps, self._since, self._spent = 0, time.monotonic(), 0.0
         header = torch.tensor([wait, len(self._digests), max(self._sync.job.site_ids.values()) + 1], device="cpu")
         self._summary = torch.cat([header, bounds_by_team(self._sync, self._teams, _number(self._digests)), *(_loose_bounds(part).flatten() for _, part in self._loose)])
@@ -177,6 +178,13 @@ class Guard:
             self.wait -= 1
         elif not self._differing_teams():
             self.wait = int(self._summary[0])
+
+    def compare(self, state: Callable[[], Named]) -> None:
+        """All four, outside any step."""
+        self.measure(state)
+        self.send()
+        self.check()
+        self.count()
 
     def _differing_teams(self) -> list[int]:
         """Each loose digest counts as one more team."""

@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Callable, Iterable, Sized
+from dataclasses import replace
 from typing import NamedTuple
 
 import torch
 
 from .. import _compat
+from .._data._collectives import all_reduce
 from .._data._staging import raw
 from .._steps._pipeline import Attempt
 from .._steps._position import NEEDS_ITERATION
@@ -46,13 +48,14 @@ class Passes:
     """Call look() as any backward pass begins, and expect_gradients() if it reduces them.
 
     Ranks that hold the same parameters are one of ``teams``: see Channel. It is 0 if no two do.
-    They must also have had as many ``reorderings`` of their gradients.
+    They must also have had as many ``reorderings`` of their gradients, and give the model the same ``name``.
 
     Attributes:
         missed: FSDP2's units whose held gradients a zero_grad() has missed, since the last pass that reduced any.
     """
 
-    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]], reorderings: Sized = ()) -> None:
+    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]], reorderings: Sized = (), name: str = "") -> None:
+        self._name = name
         self._sync, self._teams, self._parameters, self._reorderings = sync, teams, parameters, reorderings
         self._looked_in = _compat.autograd.NO_PASS
         self.restart()
@@ -91,7 +94,7 @@ class Passes:
         numbers = len(self._reorderings), None if cleared is None else int(cleared), self._weights(watch), len(self.missed)
         self.missed.clear()
         bounds = torch.stack([bounds_by_team(self._sync, self._teams or 1, number) for number in numbers])
-        work = self._sync.all_reduce(bounds, "max")
+        work = self._sync.start(replace(all_reduce([bounds], "max"), subject=self._name))
         self._sync.finish_with_backward(work)
         _compat.autograd.after_backward(functools.partial(self._check, work, watch))
 

@@ -55,17 +55,19 @@ class _Mark(NamedTuple):
     grad: Tensor
     version: int  # which alone tells of an empty shard. Not the shard's own, which a unit's gradients may share
     planted: bool
-    hook: RemovableHandle | None = None
+    hook: RemovableHandle
 
     @classmethod
     @torch.no_grad()
-    def on(cls, parameter: Tensor) -> _Mark:
+    def on(cls, parameter: Tensor, before_adding: Callable[[], None]) -> _Mark:
+        """``before_adding`` must remove it. A loss may use the parameter outside its module, and so reach it before FSDP2 knows of the pass."""
         planted = parameter.grad is None
         if planted:
             parameter.grad = _new_gradient(parameter, 0.0)
         shard = local(parameter.grad)
         shard.masked_fill_(shard == 0, -0.0)
-        return cls(parameter, parameter.grad, _compat.autograd.own_version_of(parameter.grad), planted)
+        hook = parameter.register_hook(lambda gradient: before_adding())
+        return cls(parameter, parameter.grad, _compat.autograd.own_version_of(parameter.grad), planted, hook)
 
     def was_cleared(self, has_no_other: bool = False) -> bool:
         """An empty shard cannot tell zero_grad() from any other write, such as clipping, so it is asked only for want of another."""
@@ -76,29 +78,13 @@ class _Mark(NamedTuple):
         return is_clear(self.parameter) and not local(self.grad).signbit().all()
 
     def remove(self) -> None:
-        if self.hook is not None:
-            self.hook.remove()
-        if self.planted and self.parameter.grad is self.grad:
+        self.hook.remove()
+        if self.planted and self.parameter.grad is self.grad and is_clear(self.parameter):
             self.parameter.grad = None
-
-
-def _marks_on(unit: Unit) -> list[_Mark]:
-    return [_Mark.on(parameter) for parameter in unit.parameters if parameter.requires_grad]
 
 
 def _is_empty(parameter: Tensor) -> bool:
     return not local(parameter.detach()).numel()
-
-
-def _mark_on_smallest(parameters: Sequence[Tensor]) -> _Mark | None:
-    trained = [parameter for parameter in parameters if parameter.requires_grad]
-    return _Mark.on(min(trained, key=lambda parameter: (_is_empty(parameter), parameter.numel()))) if trained else None
-
-
-def _mark_on_whole(parameters: Sequence[Tensor], before_adding: Callable[[], None]) -> _Mark | None:
-    """A loss may use one outside its module, and so reach it before FSDP2 knows of the pass."""
-    mark = _mark_on_smallest(parameters)
-    return mark and _Mark(*mark[:-1], mark.parameter.register_hook(lambda gradient: before_adding()))
 
 
 _holders: weakref.WeakSet[Recovery] = weakref.WeakSet()
@@ -137,8 +123,6 @@ class Recovery(Recoverer):
         self.holding: set[Unit] = set()
         self.takers: dict[Unit, Attempt] = {}
         self._units, self._sync = units, sync
-        roots = [module for unit in units for module in unit.entries]
-        self._restart = None if sync.job.elastic else Restart(sync, roots, lambda: (parameter for unit in units for parameter in unit.parameters), self.holding)
         self._held_in: set[str] = set()  # the iterations whose passes it may hold
         self._early: dict[Unit, tuple[_Mark, _Mark]] = {}  # while it is held: on a sharded parameter, and on a whole one
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
@@ -151,13 +135,15 @@ class Recovery(Recoverer):
             unit.before_backward(functools.partial(self._enter_backward, unit))
             for module in unit.entries:
                 module.register_forward_pre_hook(_compat.dynamo.untraced_hook(self._checker(unit)), prepend=True)
+        roots = [module for unit in units for module in unit.entries]  # with those hooks, or they would count as the try's
+        self._restart = None if sync.job.elastic else Restart(sync, roots, lambda: (parameter for unit in units for parameter in unit.parameters), self.holding)
 
     def note(self, unit: Unit) -> None:
         """A backward pass is done with the unit."""
         self._held_in.add(self._sync.position.iteration)
         (self.holding.add if unit.holds_back else self.holding.discard)(unit)
-        if unit.holds_back and not self._sync.job.elastic and (mark := _mark_on_smallest(unit.parameters)):
-            self._early[unit] = mark, self._mark_whole(unit, unit.whole_parameters) or mark
+        if unit.holds_back and not self._sync.job.elastic and (mark := self._mark_smallest(unit, unit.parameters)):
+            self._early[unit] = mark, self._mark_smallest(unit, unit.whole_parameters) or mark
             _holders.add(self)
             _lift_marks_for_optimizers()
 
@@ -214,7 +200,7 @@ class Recovery(Recoverer):
                 self._void(unit)
             elif unit in self.takers and self.takers[unit].error is not None:
                 del self.takers[unit]
-                spoilt.add(unit.parameters)
+                self._void(unit)
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
@@ -223,12 +209,16 @@ class Recovery(Recoverer):
     def _mark(self) -> None:
         for unit in self._units:
             if unit in self.holding:
-                self._marks[unit] = _marks_on(unit)
-            if mark := self._mark_whole(unit, unit.gathered_parameters):
+                self._marks[unit] = [self._mark_one(unit, parameter) for parameter in unit.parameters if parameter.requires_grad]
+            if mark := self._mark_smallest(unit, unit.gathered_parameters):
                 self._whole_marks[unit] = mark
 
-    def _mark_whole(self, unit: Unit, parameters: Sequence[Tensor]) -> _Mark | None:
-        return _mark_on_whole(parameters, functools.partial(self._enter_backward, unit))
+    def _mark_one(self, unit: Unit, parameter: Tensor) -> _Mark:
+        return _Mark.on(parameter, functools.partial(self._enter_backward, unit))
+
+    def _mark_smallest(self, unit: Unit, parameters: Sequence[Tensor]) -> _Mark | None:
+        trained = [parameter for parameter in parameters if parameter.requires_grad]
+        return self._mark_one(unit, min(trained, key=lambda parameter: (_is_empty(parameter), parameter.numel()))) if trained else None
 
     @torch.no_grad()
     def _follow_zero_grad(self) -> None:
@@ -264,7 +254,7 @@ class Recovery(Recoverer):
             return
         if unit in self.holding or unit in self._whole_marks:
             return
-        if any(parameter.grad is not None for parameter in unit.parameters) and (mark := self._mark_whole(unit, unit.whole_parameters)):
+        if any(parameter.grad is not None for parameter in unit.parameters) and (mark := self._mark_smallest(unit, unit.whole_parameters)):
             self._whole_marks[unit] = mark
 
     def _checker(self, unit: Unit) -> Any:

@@ -110,7 +110,7 @@ class Start:
             for name, (changed, last) in _loads.pop(part, {}).items()
         }
         _read.note_parts(model.parameters())
-        now = {id(each): _look_at(each, loads.get(id(each), _NOTHING)) for each in model.parameters() if each.requires_grad}
+        now = {id(each): _look_at(each, loads.get(id(each), _NOTHING)) for each in model.parameters()}
         for key, held in now.items():
             if key not in loads and (original := _by_value.get(min(held.values))):
                 now[key] = original[bool(rank)]
@@ -125,7 +125,8 @@ class Start:
         by_site = all(len(each.seeds) == 1 for each in seeded) and any(each.seeds != seeded[0].seeds for each in seeded)
         leads = any(root.writes // _READ > max(each.writes for each in rest[1:] or rest) // _READ for root, *rest in table)
         odd_sites = functools.partial(_odd_sites, sizes=sizes, is_seeded_by_site=by_site, leads=leads)
-        suspects = [(parameters[number // 2][0], held) for number, held in enumerate(table) if odd_sites(held)]
+        rows = [(*parameters[number // 2], held) for number, held in enumerate(table)]
+        suspects = [(name, held) for name, parameter, held in rows if (parameter.requires_grad or _was_loaded(held)) and odd_sites(held)]
         if not suspects:
             return
         moved_on = torch.tensor([group.rank() == 0 and _has_moved_on(*held) for _, held in suspects], device="cpu")
@@ -146,6 +147,10 @@ def _swap(group: Any, own: list[_Held], site: int) -> list[list[_Held]]:
         [_Held(row[0][0] >> _BITS, *({most & _MASK, _MASK - (least & _MASK)} for most, least in row)) for row in columns]
         for columns in table.tolist()
     ]
+
+
+def _was_loaded(columns: list[_Held]) -> bool:
+    return any(each.writes >= _READ for each in columns)
 
 
 def _has_moved_on(root: _Held, its_site: _Held, *others: _Held) -> bool:

@@ -2,14 +2,15 @@
 
 FSDP2 waits for each unit's all-reduce, and then divides, casts and accumulates the result. Here that
 all-reduce does nothing, so FSDP2 goes on at once and makes this site's share of the unit's gradient.
-The share is taken from it and reduced in the background, and the result is added to ``.grad``. The order
+The share is taken from it and reduced in the background, and the result is added to ``.grad`` (_steps/_sums.py). The order
 does not matter, as the division and the cast are the same at every site.
 """
 
 from __future__ import annotations
 
+import functools
 import math
-import zlib
+import weakref
 from dataclasses import replace
 from typing import Any, Callable, Sequence
 
@@ -35,9 +36,9 @@ def reduce_across_sites(units: Sequence[Unit], sync: Sync, teams: Sequence[int])
     """For a mesh that spans the sites. ``teams`` says how many ranks make one replica of each unit."""
     watch = Watch(sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
     recovery = Recovery(units, sync, math.lcm(*teams))
-    sent, order = _tell(watch, recovery.passes, sync), _Order(units, sync)
-    for unit, count in zip(units, teams):
-        _Reducer(unit, sync, count, _NoAllReduce(unit.replicas), recovery, order, sent)
+    sent, model = _tell(watch, recovery.passes, sync), next(sync.model_numbers)
+    for number, (unit, count) in enumerate(zip(units, teams)):
+        _Reducer(unit, sync, count, _NoAllReduce(unit.replicas), recovery, f"model {model} unit {number}", sent)
 
 
 def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt], None]:
@@ -63,12 +64,12 @@ def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[],
 
     ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
     """
-    counts, recovery, order = [], Recovery(units, sync), _Order(units, sync)
-    for unit in units:
+    counts, recovery = [], Recovery(units, sync)
+    for number, unit in enumerate(units):
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
         teams = teams_of(unit)
-        _Reducer(unit, sync, teams, None, recovery, order, lambda unit, attempt: None).before = before
+        _Reducer(unit, sync, teams, None, recovery, f"unit {number}", lambda unit, attempt: None).before = before
         counts.append(teams)
     return math.lcm(*counts)
 
@@ -82,33 +83,22 @@ def teams_of(unit: Unit) -> int:
     return teams
 
 
-class _Order:
-    """Keeps a pass from adding one layer's gradient to another's of the same size, which a site may have reached in its place.
+class Unadapted:
+    """Compares the weights of the units whose gradients FSDP2 itself all-reduces on a group, as it does without hsdp()."""
 
-    Sums are matched by their order and their sizes alone. So a pass that has skipped a parameter, or has not reduced the
-    units from the last to the first, adds calls whose sizes stand for what it did. If the sites' differ, the step aborts.
-    """
+    def __init__(self, sync: Sync) -> None:
+        self._sync = sync
+        self._watches: weakref.WeakKeyDictionary[Any, Watch] = weakref.WeakKeyDictionary()
 
-    def __init__(self, units: Sequence[Unit], sync: Sync) -> None:
-        self._numbers, self._sync = {unit: number for number, unit in enumerate(units)}, sync
-        self._attempt: Attempt | None = None
-        self._reduced: list[tuple[int, list[int]]] = []  # units and their parameters
-
-    def note(self, unit: Unit, reduced: Sequence[Tensor], attempt: Attempt) -> None:
-        if attempt is not self._attempt:
-            self._attempt, self._reduced = attempt, []
-        ids = set(map(id, reduced))
-        self._reduced.append((self._numbers[unit], [i for i, parameter in enumerate(unit.parameters) if id(parameter) in ids]))
+    def note_sum(self, unit: Any, attempt: Attempt) -> None:
+        if unit not in self._watches:
+            self._watches[unit] = Watch(self._sync, 1, functools.partial(_compat.fsdp.named_shards, weakref.proxy(unit)))
+        watch = self._watches[unit]
+        watch.guard.peers = len(self._watches)
         if _compat.autograd.in_backward():
-            self._sync.riders[self] = self._ride
-
-    def _ride(self, attempt: Attempt) -> None:
-        reduced, self._reduced = self._reduced, []
-        trained = [(number, [i for i, p in enumerate(unit.parameters) if p.requires_grad]) for unit, number in self._numbers.items()]
-        if attempt is self._attempt and reduced != [unit for unit in reversed(trained) if unit[1]]:
-            checksum = zlib.crc32(repr(reduced).encode())
-            for size in checksum & 0xFFF, checksum >> 12 & 0xFFF:
-                self._sync.finish_with_backward(self._sync.all_reduce(torch.zeros(1 + size, dtype=torch.uint8, device="cpu"), "max"))
+            watch.expect_gradients()
+        else:
+            watch.compare_after(attempt)
 
 
 class _ReduceScatter:
@@ -136,13 +126,13 @@ class _NoAllReduce(dist.ProcessGroup):
 
 
 class _Reducer:
-    """Takes over the end of one unit's backward pass."""
+    """Takes over the end of one unit's backward pass. Its ``name`` is the same at every rank, and no other unit's."""
 
     def __init__(
-        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, order: _Order,
+        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, name: str,
         sent: Callable[[Unit, Attempt], None],
     ) -> None:
-        self._order = order
+        self._name = name
         self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
         self.before: Callable[[], None] = lambda: None
         unit.take_over(self._post_backward)
@@ -174,22 +164,11 @@ class _Reducer:
     def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
         op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._unit.reduce_dtype)
         reduced = _collectives.all_reduce([share.to_local() for share in shares], op, dtype)
-        if all(param.grad is None for param in params):
-            for param, share in zip(params, shares):
-                param.grad = share
-            reduced = replace(reduced, blank=0.0)
-        else:
-            for param, share in zip(params, shares):
-                param.grad = torch.zeros_like(share) if param.grad is None else param.grad
-            grads = [param.grad.to_local() for param in params]
-            reduced = reduced.then("added", grads, lambda *totals: [g + t.to(g).view(g.shape) for g, t in zip(grads, totals)])
-        held = self._unit in self._recovery.holding
-        if held:  # no undo can give those back, so show that the gradient is void until it is zeroed
-            reduced = replace(reduced, blank=math.nan)
+        sync, held, ids = self._sync, self._unit in self._recovery.holding, set(map(id, params))
+        subject = f"{self._name} {[id(param) in ids for param in self._unit.parameters]}"
         signature = f"gradients {op} {dtype} {[param.numel() for param in params]}"
-        work = self._sync.start(reduced.in_teams(self._teams, signature), in_order=True)
-        if held:
+        work = sync.start(replace(reduced, blank=0.0, subject=subject).in_teams(self._teams, signature), in_order=True)
+        if held:  # no undo can give those back
             self._recovery.takers[self._unit] = work.operation.attempt
-        self._order.note(self._unit, params, work.operation.attempt)
         self._sent(self._unit, work.operation.attempt)
-        self._sync.finish_with_backward(work)
+        sync.add_to_gradients(work, params, shares)

@@ -26,6 +26,10 @@ _CALM = 1000  # commits in a row, after which earlier differences no longer coun
 _DIFFERENT_CALLS = "mismatch", "diverged"  # the second, if one site made fewer
 _GONE = "left", "restarted"
 _TIMED_OUT = "late", "silent", "forgotten"
+_MISLABELLED = (
+    "the ranks are out of phase, as they are at different points of their script, "
+    "or have not wrapped and run the same models and layers in the same order"
+)
 
 
 def lost(why: str, error: Exception | None) -> JobLostError:
@@ -53,7 +57,7 @@ class Outcomes:
         except InDoubtError as doubt:
             raise self.give_up("this site has been cut off for too long, and cannot know if its last step committed", doubt) from doubt
         except MislabelledError as abort:
-            raise self.give_up("the ranks are out of phase, as they are at different points of their script", abort) from abort
+            raise self.give_up(_MISLABELLED, abort) from abort
         except AbortedError as abort:
             if why := self._why_hopeless(abort, time.monotonic() - began, discordant or abort.cause in _DIFFERENT_CALLS, iteration or updates()):
                 raise self.give_up(why, abort) from abort

@@ -39,6 +39,7 @@ from .._data._staging import Arrival, Ready, Streams, copy_in, extents, overlap,
 from ._launches import PROPOSALS, Launch, Stage
 from ._outcomes import Outcomes
 from ._sharing import Room, may_lead
+from ._sums import Sums
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative. A count of n is _COUNT - n.
 _END, _FAILED, _COUNT = -1, -2, -3
@@ -81,6 +82,8 @@ class Attempt:
     blanks: list[tuple[Sequence[torch.Tensor], float]] = field(default_factory=list)  # see Collective.blank
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
     launches: list[Launch] = field(default_factory=list)  # of its calls
+    subjects: str = ""  # a digest of theirs, as far as they have been sent
+    sums: Sums = field(default_factory=Sums)  # the caller's alone
 
     def note_call(self, iteration: str) -> None:
         """A step may stay open from one iteration to the next."""
@@ -90,7 +93,11 @@ class Attempt:
         self.calls += 1
 
     def add_to_label(self, later: str) -> None:
-        self.label = f"{later}, after {hashlib.blake2b(self.label.encode(), digest_size=8).hexdigest()}"
+        self.label = f"{later}, after {_digest(self.label)}"
+
+
+def _digest(text: str) -> str:
+    return hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
 
 
 @dataclass(eq=False)
@@ -200,6 +207,18 @@ class Pipeline:
         """Commit the attempt if it can be, or abort it for the given reason."""
         self._sender.submit(self._guard, attempt, self._send_end, attempt, abort)
         self._sender.submit(self._receiver.submit, self._conclude, attempt)
+
+    def save(self, attempt: Attempt, tensors: Sequence[torch.Tensor]) -> None:
+        """Have an abort put back tensors that the caller is about to write to. It waits until they have been copied."""
+        ready = Ready.now(tensors)
+
+        def claim() -> None:
+            attempt.gpus.update([ready.device] if ready else [])
+            with self._sender_streams.after(ready):
+                for tensor in tensors:
+                    self._undo.claim(tensor.data)
+
+        self._sender.call(functools.partial(self._guard, attempt, claim))
 
     def abort_unused(self) -> None:
         """Abort a step before the first attempt. Nobody waits for it, and nothing is skipped for it."""
@@ -382,6 +401,8 @@ class Pipeline:
             attempt.gpus.add(operation.ready.device)
         if collective.blank is not None:
             attempt.blanks.append((collective.outputs, collective.blank))
+        if collective.subject:
+            attempt.subjects = _digest(attempt.subjects + collective.subject)
         self._wait_for_inputs(operation)
         self._allow(attempt, collective.timeout)
         intent = zlib.crc32(collective.signature.encode()) * PROPOSALS + (launch.proposal if launch else 0)
@@ -444,7 +465,7 @@ class Pipeline:
             self._request_abort(attempt, abort)
         elif attempt.step is not None:
             with _unless_failed(attempt.step):
-                attempt.step.label(attempt.label)
+                attempt.step.label(f"{attempt.label} (layers {attempt.subjects})".lstrip() if attempt.subjects else attempt.label)
         agreed = self._agree(attempt, _END)
         if self._job.elastic and attempt.step is not None:  # its results come only with the outcome
             if not agreed:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import functools
+import itertools
 import math
 import sys
 import threading
@@ -43,6 +44,10 @@ _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make 
 _claiming = threading.Lock()  # a thread that takes a group for itself holds it
 
 
+def has_any_sync() -> bool:
+    return bool(_syncs)
+
+
 def end_forward_steps() -> None:
     """As a lone call would, before the caller waits for an agent. One that is being restarted stays for an open step, and takes no new job."""
     for sync in list(_syncs):
@@ -77,6 +82,7 @@ class Sync:
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
             and what it gives after_backward() runs once the step has ended.
         recoverers: They mend what a failure leaves half done outside the step's tensors.
+        model_numbers: Each model whose gradients it reduces takes the next, as it is wrapped.
     """
 
     def __init__(self, job: Job, site_group: Any = None, script: Script | None = None) -> None:
@@ -89,6 +95,7 @@ class Sync:
         self.follows_backward = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
+        self.model_numbers = itertools.count()
         self._pipeline = Pipeline(job, site)
         self._script = script or Script()
         self._thread = caller()  # that uses it, or else that made it
@@ -212,6 +219,20 @@ class Sync:
             self._awaited = work
         else:
             work.wait()
+
+    def add_to_gradients(self, work: Work, parameters: Sequence[torch.Tensor], sums: Sequence[torch.Tensor]) -> None:
+        """The same, and then add the sums, which the work writes, to the parameters' gradients."""
+        attempt = work.operation.attempt
+        self.finish_with_backward(work)
+        attempt.sums.expect(parameters, sums)
+        if not in_backward():
+            attempt.sums.place()
+            self._add_sums(attempt)
+
+    def _add_sums(self, attempt: Attempt | None) -> None:
+        """It has ended, or else its results are provisional and all in place."""
+        if attempt is not None and attempt.error is None:
+            attempt.sums.add(None if attempt.ended else functools.partial(self._pipeline.save, attempt))
 
     def has_committed(self, attempt: Attempt) -> bool:
         """Wait for the outcome of a step that has been ended, without raising it."""
@@ -357,6 +378,7 @@ class Sync:
         self._in_forward, self._kept, self._replayed, self._is_ddps = None, None, [], False
         if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
+            self._add_sums(self._last)
         for recoverer in [] if self.job.elastic else list(self.recoverers):
             recoverer.check_stop()
 
@@ -379,6 +401,7 @@ class Sync:
                 self.commit()
         if self._doubted is not None:
             self.resolve()
+        self._add_sums(self._last)
         self._passes.clear()
         self._recover()
 
@@ -724,6 +747,8 @@ class Sync:
 
     def _end_step_of_pass(self) -> None:
         self._call_riders()
+        if self._open is not None:
+            self._open.sums.place()
         if len(self._passes) > 1:
             self._end_open(abort=_LEFT_OPEN)
         elif not self._explicit:
@@ -741,6 +766,7 @@ class Sync:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
             self.commit()
+        self._add_sums(self._last)
         self._passes.clear()
 
 

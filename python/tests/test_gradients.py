@@ -1,0 +1,66 @@
+"""Braid loses nothing that autograd adds to a gradient, and never adds one model's gradient to another's."""
+
+import itertools
+
+import pytest
+import torch
+import torch.distributed as dist
+from sites import failed, network
+from worlds import TWO_BY_TWO, batch, check_like_gloo, results, run, shards, wrap
+
+import braid.torch
+
+
+def penalized(kind, holds):
+    model, gradients = wrap(network(), kind), []
+    weights = list(model.parameters())
+    for comes_first, passes in itertools.product((True, False), ([0], [1], [0, 1])):
+        model.zero_grad()
+        for i in range(2):
+            model.set_requires_gradient_sync(i == 1 or not holds)
+            terms = [lambda i=i: model(batch(i)).square().mean()]
+            terms += [lambda: sum(weight.square().sum() for weight in weights).full_tensor()] * (i in passes)
+            sum(term() for term in terms[:: -1 if comes_first else 1]).backward()
+        gradients += shards(weight.grad for weight in weights)
+    return gradients
+
+
+@pytest.mark.parametrize("holds", [False, True], ids=["reduced", "held"])
+@pytest.mark.parametrize("kind", ["hsdp", "without hsdp()", "sharded"])
+def test_a_penalty_on_sharded_weights_keeps_its_gradient(lab, tmp_path, kind, holds):
+    check_like_gloo(lab, tmp_path, penalized, TWO_BY_TWO, kind=kind, holds=holds)
+
+
+def aborted_by_hand():
+    model = wrap(network(), "hsdp")
+    model(batch(0)).sum().backward()
+    before = shards(weight.grad for weight in model.parameters())
+    braid.torch.begin()
+    for i in 1, 2:
+        model(batch(i)).sum().backward()
+    braid.torch.abort("no")
+    torch.testing.assert_close(shards(weight.grad for weight in model.parameters()), before)
+
+
+def test_an_abort_takes_back_the_sums_that_its_passes_have_added(lab, tmp_path):
+    results(lab, tmp_path, aborted_by_hand, TWO_BY_TWO)
+
+
+def two_towers(kind, passes):
+    towers = [wrap(network(), kind) for _ in range(2)][:: -1 if dist.get_rank() else 1]
+    for some in [towers] if passes == 1 else zip(towers):
+        sum(tower(batch(0)).sum() for tower in some).backward()
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+@pytest.mark.parametrize("kind", ["hsdp", "ddp"])
+def test_models_that_sites_run_in_different_orders_are_not_summed(lab, tmp_path, kind, passes):
+    assert failed(run(lab, tmp_path, two_towers, kind=kind, passes=passes), "JobLostError", "same order")
+
+
+def seeded_by_site():
+    wrap(network(dist.get_rank()), "without hsdp()")(batch(0)).sum().backward()
+
+
+def test_weights_are_compared_without_hsdp(lab, tmp_path):
+    assert failed(run(lab, tmp_path, seeded_by_site), "DivergedError", "weight")

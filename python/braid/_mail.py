@@ -92,7 +92,8 @@ class Mailbox:
         self._origins: dict[bytes, _Origin] = {}
         self._dials: dict[object, tuple[str, float]] = {}  # that are under way: to which address, and since when
         self._closed = False
-        self._lock = threading.Lock()  # for the next seven, and to give a route its stream
+        self._lock = threading.Lock()  # for the next eight, and to give a route its stream
+        self.abandoned: set[tuple[int, str, int]] = set()  # the groups, addresses and tags of sends that have timed out
         self._arrived: list[_Message] = []
         self._awaited: list[Delivery] = []
         self._gone: set[tuple[int, int]] = set()  # groups and senders
@@ -163,6 +164,8 @@ class Mailbox:
             if delivery in self._awaited:
                 self._awaited.remove(delivery)
             if not delivery.done:
+                if delivery in self._sends:
+                    self.abandoned.add((delivery.group, delivery.address, delivery.tag))
                 self._finish(delivery, BraidError(why))
 
     def _finish(self, delivery: Delivery, error: Exception | None = None) -> None:

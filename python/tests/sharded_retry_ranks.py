@@ -418,7 +418,7 @@ def pipeline(seed, adapted=True):
 def pipelines_are_guarded():
     with pytest.raises(braid.DivergedError, match="weight at north"):
         pipeline(seed=RANK >= WORLD - 2)()
-    with pytest.warns(UserWarning, match="nothing checks"):
+    with pytest.warns(UserWarning, match="cannot overlap"):
         pipeline(seed=0, adapted=False)()
     iteration = pipeline(seed=0)
     for _ in range(3):

@@ -122,3 +122,14 @@ def test_torchtitan_saves_while_it_trains(lab, tmp_path):
     (tmp_path / "saved/step-5").rename(tmp_path / "last")  # which it waited for
     resumed = run(lab, *command)
     assert resumed[0]["loss"] == pytest.approx(ranks[0]["loss"][4:]) and resumed[3]["weights"] == ranks[0]["weights"]
+
+
+@pytest.mark.parametrize("case", ["huggingface", "huggingface_with_deepspeed", "another_world", "deepspeed", "lightning"])
+def test_with_a_disk_for_each_site_there_is_one_model_or_an_error(lab, tmp_path, case):
+    run(lab, Path(__file__).with_name("trainer_ranks.py"), case, tmp_path, layout={"east": [0], "west": [0]})
+
+
+def test_megatron_compares_the_sites_weights(lab, tmp_path):
+    refused = "__import__('pytest').raises(braid.DivergedError, finalize_model_grads, [model])\n    break"
+    changes = {"manual_seed(0)": "manual_seed(dist.get_rank())", "finalize_model_grads([model])": refused}
+    run(lab, EXAMPLES / "without_gpu.py", variant(tmp_path, "train_megatron.py", changes), layout={"east": [0], "west": [0]})

@@ -23,7 +23,7 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _compat, _ray
+from . import _compat, _ray, _trainers
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -34,6 +34,7 @@ from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
 from ._models import _ddp, _start
 from ._models._recovery import ShardedAcrossSites
+from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration
 from ._steps._tries import Script
@@ -46,7 +47,7 @@ Tensor = torch.Tensor
 _LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
 _UNADAPTED = (
     "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
-    "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
+    "of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
 )
 
 _scripts: weakref.WeakKeyDictionary[dist.ProcessGroup, Script] = weakref.WeakKeyDictionary()  # by world
@@ -92,6 +93,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
         self.sync.is_subgroup = isinstance(dist.group.WORLD, BraidProcessGroup)
+        self._unadapted = Unadapted(self.sync)
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places, self.sync.job.elastic)
         self.set_timeout(timeout)
@@ -189,7 +191,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded("op")
     def allreduce(self, tensors: Any, opts: Options) -> Work:
-        if not opts.is_async and not self.sync.no_retry and _compat.fsdp.calling_fsdp():
+        unit = None if opts.is_async else _compat.fsdp.calling_fsdp()
+        if unit and not self.sync.no_retry:
             self.sync.no_retry = _UNADAPTED
             warnings.warn(_UNADAPTED, stacklevel=3)
         tensor = _only(tensors)
@@ -199,6 +202,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         work = self._start(opts, *parts, outputs=[tensor], in_order=is_bucket or not (opts.is_async or in_backward()))
         if self._keepers:
             self._keepers.pop().append(work)
+        if unit:
+            self._unadapted.note_sum(unit, work.operation.attempt)
         return work
 
     @overloaded("op")
@@ -299,7 +304,9 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         check_tensors([tensor], [])
         self._check_for_nan([tensor])
         self._note_message("send", peer, tag)
-        data = raw(flatten([tensor]).cpu()).numpy()
+        if (self._number, self.layout.cards[peer].address, tag) in self._mailbox.abandoned:
+            raise BraidError(f"an earlier send to rank {peer} with tag {tag} has timed out, and may yet arrive in this one's place: use another tag")
+        data = raw(flatten([tensor]).to("cpu", copy=True)).numpy()  # a timeout or a signal may end the call before it is sent
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return self._work_of(delivery, tensor)
 
@@ -402,7 +409,7 @@ def _new_world(store: Any, layout: Layout, timeout: timedelta) -> BraidProcessGr
     world.on_shutdown = lambda: os.environ.update(launch)
     if world.launched_apart:
         world.before_shutdown = serve(layout.mailbox)
-        _compat.trainers.show_the_world(world.rank())
+        _compat.trainers.show_the_world(world.rank(), world.size())
     return world
 
 
@@ -456,6 +463,7 @@ def settle(group: Any = None) -> int:
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.trainers.let_name_the_backend()
+_trainers.guard_all()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
     _start.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

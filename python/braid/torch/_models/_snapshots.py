@@ -10,6 +10,7 @@ import torch
 
 from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
+from .._compat.dynamo import untraced_hook
 from .._data._collectives import flatten
 from .._data._staging import raw
 from ._guard import word_sums
@@ -18,6 +19,7 @@ from ._spoilt import local
 Tensor = torch.Tensor
 
 
+@untraced_hook
 def _checksums(shard: Tensor) -> Tensor | np.int64:
     dense = shard.to_dense()
     if not dense.is_contiguous():  # the order of its memory takes no copy

@@ -224,18 +224,6 @@ def settle_after_a_skipped_update_stops_nobody():
         dist.barrier()
 
 
-def layers_are_not_added_to_each_other():
-    """The sites skip different ones of one size, or take them in different orders."""
-    for paths in ([[0, 2], [1, 2]], [[0, 1, 2], [1, 0, 2]], [[1, 2], [1, 2]]):
-        model = network()
-        model.forward = lambda x: nn.Sequential(*(model[i] for i in paths[LAST]))(x)
-        wrap(model, "hsdp")
-        with pytest.raises(braid.AbortedError) if paths[0] != paths[1] else contextlib.nullcontext():
-            loss(model, 0).backward()
-        for _ in range(1 + len(paths[0])):  # or the same abort at the same place would lose the job
-            dist.barrier()
-
-
 def reentrant_checkpoints_are_right():
     for kind in ("hsdp", "fsdp"):
         model = network()

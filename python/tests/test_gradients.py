@@ -58,6 +58,20 @@ def test_models_that_sites_run_in_different_orders_are_not_summed(lab, tmp_path,
     assert failed(run(lab, tmp_path, two_towers, kind=kind, passes=passes), "JobLostError", "same order")
 
 
+def some_layers(paths):
+    model = torch.nn.Sequential(*(torch.nn.Linear(8, 8) for _ in range(3)))
+    for weight in model.parameters():
+        torch.nn.init.ones_(weight)
+    model.forward = lambda x: torch.nn.Sequential(*(model[i] for i in paths[dist.get_rank()]))(x)
+    wrap(model, "hsdp")(batch(0)).sum().backward()
+
+
+def test_layers_of_one_size_are_not_added_to_each_other(lab, tmp_path):
+    for paths in ([0, 2], [1, 2]), ([0, 1, 2], [1, 0, 2]):
+        assert failed(run(lab, tmp_path, some_layers, paths=paths), "JobLostError", "same order")
+    results(lab, tmp_path, some_layers, paths=([1, 2], [1, 2]))
+
+
 def seeded_by_site():
     wrap(network(dist.get_rank()), "without hsdp()")(batch(0)).sum().backward()
 

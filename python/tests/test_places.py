@@ -20,7 +20,6 @@ CASES = {
         "held_passes_count_once_whoever_clears_them",
         "a_rank_that_repeats_a_committed_iteration_is_found",
         "settle_after_a_skipped_update_stops_nobody",
-        "layers_are_not_added_to_each_other",
         "reentrant_checkpoints_are_right",
         "a_shard_that_never_moves_is_retried",
         "a_first_gather_by_hand_is_retried",

@@ -45,7 +45,7 @@ class SyncRank:
         self.sync = braid.torch.Sync(job)
         self.commit, self.abort = self.sync.commit, self.sync.abort
 
-    def start(self, tensors):
+    def start(self, iteration, tensors):
         self.sync.begin()
         for tensor in tensors:
             self.sync.all_reduce(tensor)
@@ -70,7 +70,8 @@ class BackendRank:
         self.commit, self.abort = braid.torch.commit, braid.torch.abort
         record("joined", commits=0)
 
-    def start(self, tensors):
+    def start(self, iteration, tensors):
+        braid.torch.iteration(iteration)
         self.model.zero_grad()
         loss = self.model(tensors[0]).sum()  # so the gradient is the input
         braid.torch.begin()
@@ -86,10 +87,10 @@ def aborted(error):
     return {"outcome": "aborted", "step": error.step, "blames": error.site, "why": str(error)}
 
 
-def attempt(rank, tensors, spoil):
+def attempt(rank, iteration, tensors, spoil):
     """Take one step, and return how it ended."""
     try:
-        rank.start(tensors)
+        rank.start(iteration, tensors)
         if spoil:
             rank.abort("on purpose")
             return {"outcome": "aborted"}
@@ -120,7 +121,7 @@ def take_steps(rank, kind, record):
         tensors = [tensor.repeat_interleave(stride)[::stride] for tensor in inputs]
         record("begin", iteration=iteration, nonce=nonce, spoil=spoil)
         try:
-            end = attempt(rank, tensors, spoil)
+            end = attempt(rank, iteration, tensors, spoil)
         except braid.JobLostError as lost:
             if isinstance(lost.__cause__, braid.AbortedError):  # the last abort is judged like any other
                 record("end", iteration=iteration, intact=all(map(torch.equal, tensors, inputs)), **aborted(lost.__cause__))

@@ -32,10 +32,11 @@ def mean_loss_and_gradients(model, images, labels):
     return total.item() / dist.get_world_size()
 
 
-def committed_gradients(model, images, labels, spoil):
+def committed_gradients(model, step, images, labels, spoil):
     """The same, repeated until it commits. Returns the loss and the number of attempts."""
     for attempt in range(1, 100):
         try:
+            braid.torch.iteration(step)
             model.zero_grad()
             loss = cross_entropy(model(images), labels)
             braid.torch.begin()  # the buckets and the loss share one step
@@ -74,7 +75,7 @@ def main():
         batch = torch.randint(TRAINING_IMAGES, (world, BATCH), generator=batches)[rank]
         if args.backend == "braid":
             spoil = step == args.abort_at and rank == world - 1
-            loss, attempts = committed_gradients(model, images[batch], labels[batch], spoil)
+            loss, attempts = committed_gradients(model, step, images[batch], labels[batch], spoil)
         else:
             loss, attempts = mean_loss_and_gradients(model, images[batch], labels[batch]), 1
         optimizer.step()

@@ -38,10 +38,11 @@ class Stopwatch:
         self.seconds = dict.fromkeys(self.seconds, 0.0) | {"aborted": sum(self.seconds.values())}
 
 
-def committed_loss(model, rows, stopwatch, rehearse_abort):
+def committed_loss(model, iteration, rows, stopwatch, rehearse_abort):
     """Compute the gradients and the mean loss in one step, and repeat it until it commits."""
     while True:
         try:
+            braid.torch.iteration(iteration)  # Braid: only a try that has a name can be repeated
             model.zero_grad()
             loss = model(rows)
             stopwatch.lap("forward")
@@ -80,7 +81,7 @@ def main():
     for iteration in range(args.iterations):
         stopwatch = Stopwatch(sync)
         rows = batches(iteration, world)[rank].to(device)
-        loss = committed_loss(model, rows, stopwatch, iteration == args.abort_at and rank == world - 1)
+        loss = committed_loss(model, iteration, rows, stopwatch, iteration == args.abort_at and rank == world - 1)
         stopwatch.lap("backward")
         optimizer.step()
         stopwatch.lap("optimizer")

@@ -138,8 +138,6 @@ def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], Non
         sync.take_apart(broadcast)
     else:
         broadcast()
-    if ddp in _models:
-        _models[ddp].restart.unnamed.after_broadcast()
 
 
 @_compat.dynamo.untraced_hook

@@ -136,7 +136,7 @@ class Recovery(Recoverer):
             for module in unit.entries:
                 module.register_forward_pre_hook(_compat.dynamo.untraced_hook(self._checker(unit)), prepend=True)
         roots = [module for unit in units for module in unit.entries]  # with those hooks, or they would count as the try's
-        self._restart = None if sync.job.elastic else Restart(sync, roots, lambda: (parameter for unit in units for parameter in unit.parameters), self.holding)
+        self._restart = None if sync.job.elastic else Restart(sync, roots, lambda: (parameter for unit in units for parameter in unit.parameters))
 
     def note(self, unit: Unit) -> None:
         """A backward pass is done with the unit."""

@@ -1,4 +1,4 @@
-"""A model's weights and buffers as they were. Taking either makes the host wait for no device."""
+"""A model's weights as they were. Taking them makes the host wait for no device."""
 
 from __future__ import annotations
 
@@ -52,27 +52,3 @@ class Weights:
     @torch.no_grad()
     def _read(self) -> list[Tensor | np.int64]:
         return [_checksums(local(full_precision(parameter))) for parameter in self._parameters]
-
-
-class Buffers:
-    """A copy of the modules' own."""
-
-    def __init__(self, modules: Iterable[torch.nn.Module] = ()) -> None:
-        named = [(module, *pair) for module in modules for pair in module.named_buffers(recurse=False)]
-        dense = [(module, name, buffer) for module, name, buffer in named if buffer.layout == torch.strided]
-        self._copies = [(module, name, buffer, local(buffer.detach()).clone()) for module, name, buffer in dense]
-
-    def differ(self) -> bool:
-        return any(getattr(module, name) is not own or self._differs(own, old) for module, name, own, old in self._copies)
-
-    @torch.no_grad()
-    def put_back(self) -> None:
-        for module, name, buffer, before in self._copies:
-            setattr(module, name, buffer)  # a forward pass may have replaced it
-            if self._differs(buffer, before):
-                local(buffer).data.copy_(before)
-
-    @staticmethod
-    def _differs(buffer: Tensor, before: Tensor) -> bool:
-        now = local(buffer)
-        return not buffer.is_meta and now.shape == before.shape and not torch.equal(now, before.to(now.device))

@@ -16,7 +16,6 @@ from ...errors import AbortedError, InDoubtError, JobLostError, MislabelledError
 from ...job import Job
 from ...step import Step
 from .._data._site import reprieve
-from ._position import updates
 
 log = logging.getLogger("braid")
 
@@ -43,7 +42,7 @@ class Outcomes:
         self._job = job
         self._commits = 0  # since the last abort
         self._stride: int | None = None  # how many came between that one and the one before, if there has been one
-        self._progress: str | int = 0  # as of then: the iteration, or else updates()
+        self._progress = ""  # the iteration, as of then
         self._fruitless = self._differences = 0
         self._differed = False  # it was for different calls
         self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
@@ -59,7 +58,7 @@ class Outcomes:
         except MislabelledError as abort:
             raise self.give_up(_MISLABELLED, abort) from abort
         except AbortedError as abort:
-            if why := self._why_hopeless(abort, time.monotonic() - began, discordant or abort.cause in _DIFFERENT_CALLS, iteration or updates()):
+            if why := self._why_hopeless(abort, time.monotonic() - began, discordant or abort.cause in _DIFFERENT_CALLS, iteration):
                 raise self.give_up(why, abort) from abort
             raise
         self._commits += 1
@@ -73,7 +72,7 @@ class Outcomes:
         self._job.resolve(seconds)
         step.commit()
 
-    def _why_hopeless(self, abort: AbortedError, seconds: float, differed: bool, progress: str | int) -> str:
+    def _why_hopeless(self, abort: AbortedError, seconds: float, differed: bool, progress: str) -> str:
         # A script that does a whole iteration again commits its first steps again, and then fails after as many as before.
         at_once = self._stride is not None and self._commits == 0
         same_place = at_once or self._commits == self._stride

@@ -3,8 +3,7 @@
 No call shows whether a script has gone back or gone on, so it says which, with iteration(n), or is refused:
 
     With iteration(n), a step's label is n and the number of steps that its group has begun since.
-    Without, ranks can part only where a step has failed. From then on the label counts their steps and failures.
-    settle() may come at any point of any one rank, so only iteration(n) may follow it.
+    Ranks can part where a step has failed, or one has called settle(). So only iteration(n) may follow either.
 """
 
 from __future__ import annotations
@@ -26,7 +25,6 @@ NEEDS_ITERATION = "call braid.torch.iteration(n) at every rank, at the start of 
 
 _LONGEST_NAME = 100  # characters, so that any label fits in a step's
 _running = threading.local()  # its "position" is the one that this thread last named
-_updates = [0]
 
 
 def name_of(iteration: Iteration) -> str:
@@ -44,20 +42,14 @@ def name_of(iteration: Iteration) -> str:
     return name
 
 
-def updates() -> int:
-    """How many steps optimizers have taken since follow_optimizers()."""
-    return _updates[0]
-
-
 @functools.cache
-def follow_optimizers() -> None:
+def _follow_optimizers() -> None:
     """A step counts if it finds gradients, which it may free, or leaves some, which its closure may have made."""
 
     def before(optimizer: Optimizer, *unused: Any) -> None:
         _running.had_gradients = _has_gradients(optimizer)
 
     def after(optimizer: Optimizer, *unused: Any) -> None:
-        _updates[0] += 1
         if hasattr(_running, "position") and (getattr(_running, "had_gradients", False) or _has_gradients(optimizer)):
             _running.position.has_updated = True
 
@@ -81,6 +73,7 @@ class Position:
         made: How many collectives this rank had started on groups of PyTorch's own, as the try began.
         has_updated: An optimizer has stepped in this try.
         has_settled: settle() has been called in this try.
+        has_failed: It has been told of a failed step in this try.
         is_uneven: It is inside join(), where a rank that has run out of inputs names no iteration.
         lost: Why it can make no more calls, if it cannot.
     """
@@ -90,9 +83,8 @@ class Position:
         self.retries = self.made = self.stops = 0
         self._began = self._longest = 0.0
         self.told: set[object] = set()
-        self.has_called = self.has_updated = self.has_settled = self.is_uneven = False
+        self.has_called = self.has_updated = self.has_settled = self.has_failed = self.is_uneven = False
         self._steps: Counter[object] = Counter()  # by group, those begun in this try
-        self._failures: Counter[object] = Counter()  # by group of all the world's ranks
         self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
 
     @property
@@ -100,7 +92,7 @@ class Position:
         return bool(self.iteration) and not self.is_uneven
 
     def follow_this_thread(self) -> None:
-        follow_optimizers()
+        _follow_optimizers()
         _running.position = self
 
     def longest_try(self) -> float:
@@ -115,6 +107,7 @@ class Position:
         self._messages = self._messages if self.retries else {}
         self.iteration, self.has_called, self.has_updated = iteration, False, False
         self.has_settled &= self.is_uneven
+        self.has_failed &= self.is_uneven
         self.told.clear()
         self._steps.clear()
 
@@ -122,19 +115,11 @@ class Position:
         """Ranks leave it in different iterations."""
         self.is_uneven, self.iteration, self.retries = entered, "", 0
 
-    def note_failure(self, group: object, is_partial: bool) -> None:
-        self.told.add(group)
-        self._failures[group] += not (is_partial or self.is_named)
-
     def repeats_message(self, kind: object) -> bool:
         """Note a send or a receive, and return whether an earlier try has started one like it."""
         return bool(self.iteration) and self._messages.setdefault(kind, self.retries) != self.retries
 
-    def steps(self, group: object) -> int:
-        return self._steps[group]
-
-    def count_steps(self, group: object, steps: int) -> None:
-        self._steps[group] = max(0, self._steps[group] + steps)
-
-    def failures_beside(self, group: object) -> int:
-        return self._failures.total() - self._failures[group]
+    def next_step(self, group: object) -> int:
+        """Count one more of this try's, and return how many came before it."""
+        self._steps[group] += 1
+        return self._steps[group] - 1

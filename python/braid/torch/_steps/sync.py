@@ -30,13 +30,14 @@ from . import _futures
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._launches import Launch, Launches, want
 from ._pipeline import BEGUN_AGAIN, STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._position import NEEDS_ITERATION, Iteration, Position, follow_optimizers, name_of
+from ._position import NEEDS_ITERATION, Iteration, Position, name_of
 from ._tries import Recoverer, Script, Setback
 from ._work import Work
 
 _LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
 _PART_OF_THE_WORLD = f"a step has failed, and the ranks outside this group have not; to try it again, {NEEDS_ITERATION}"
 _AFTER_SETTLE = f"a call has followed settle(), and may not be the one that other ranks make; outside join(), {NEEDS_ITERATION}"
+_AFTER_A_FAILURE = f"a call has followed a failed step, and nothing shows whether the script has gone back or gone on; {NEEDS_ITERATION}"
 _BESIDE_A_RETRY = f"another thread has begun its iteration again since this one's last call; on this one too, {NEEDS_ITERATION}"
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends, so its step could never commit: turn that off, and compile only the model"
 
@@ -102,7 +103,6 @@ class Sync:
         self._position: Position | None = None  # of the thread that uses it
         self._key = object()  # for positions, which must not keep it alive
         self._round = self._failures = 0
-        self._begun, self._has_failed = 0, False  # steps, outside any named iteration
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
@@ -208,6 +208,8 @@ class Sync:
         position = self.position
         if position.lost or position.has_settled:
             raise self.give_up(position.lost or _AFTER_SETTLE)
+        if position.has_failed and not self._pipeline.is_broken:  # or else the call says what has broken it
+            raise self.give_up(_AFTER_A_FAILURE)
 
     def give_up(self, why: str, error: Exception | None = None) -> JobLostError:
         """Lose the job, at every site."""
@@ -517,28 +519,16 @@ class Sync:
             self._unreported.popleft()
         position.told.discard(self._key)
         meets = self.is_subgroup and self._last is None and not position.iteration
-        self._last = Attempt(self._round, label=self._label(position), iteration=position.iteration, meets=meets)
-        self._count_steps(position, 1)
+        self._last = Attempt(self._round, label=self._next_label(position), iteration=position.iteration, meets=meets)
         self._unreported.append(self._last)
         return self._last
 
-    def _label(self, position: Position) -> str:
+    def _next_label(self, position: Position) -> str:
         if not self._counts_steps:
             return position.iteration
         if self._is_ddps:
             return "a broadcast of DDP's"
-        if position.is_named:
-            return f"step {position.steps(self._key)} of iteration {position.iteration}"
-        beside = position.failures_beside(self._key)
-        if self.job.rejoin or not (self._has_failed or beside):  # a rank that has joined again has no such counts
-            return ""
-        return f"step {self._begun} of no iteration, with {beside} failures in other groups"
-
-    def _count_steps(self, position: Position, steps: int) -> None:
-        if not position.is_named:
-            self._begun += steps
-        elif not self._is_ddps:
-            position.count_steps(self._key, steps)
+        return f"step {position.next_step(self._key)} of iteration {position.iteration}" if position.is_named else ""
 
     def _open_attempt(self, position: Position) -> Attempt:
         self._open = self._new_attempt(position)
@@ -598,8 +588,6 @@ class Sync:
         self._callbacks().wait()
         if failed.round == self._round:
             self._note_setback()
-            if not self.job.elastic:
-                follow_optimizers()  # their steps show whether retries make progress
             self._end_open()
             self._wait_for_end(self._last)
             position = self.position
@@ -641,10 +629,10 @@ class Sync:
         else:
             self._failures += 1
         if first.of_forward and skipped:  # by chance, other ranks may have heard before they left that pass
-            self._count_steps(position, -len(skipped))
             self._setback = Setback(True, self._setback.spoilt_pass, spoilt_forward=True)
-        self._has_failed |= not position.is_named
-        position.note_failure(self._key, self.is_partial or not self._counts_steps)
+        position.told.add(self._key)
+        if self._counts_steps and not self.job.rejoin:  # a rank that has joined again finds its place by Job.commits
+            position.has_failed = (self._position or position).has_failed = True
         self._unreported.clear()
         self._round += 1
 

@@ -54,6 +54,7 @@ def puts_back_after_the_callers_kernels():
         braid.torch.abort("no") if RANK == 0 else braid.torch.commit()
     torch.cuda.synchronize()
     assert (tensor == RANK + 1).all()
+    braid.torch.iteration(0)
 
 
 def keeps_its_memory_from_the_callers_kernels():

@@ -13,7 +13,7 @@ import sys
 
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote, doubt
+from faults import abort, abort_at_call, at_vote, doubt, new_iteration
 from launch import init_at_site
 from loops import Loop
 from torch.distributed.device_mesh import init_device_mesh
@@ -72,12 +72,15 @@ class FailingLoop(Loop):
         return at_vote(self.draw.randint(1, 2 * self.passes), abort if kind == "vote" else doubt, here and kind != "none")
 
     def until_done(self, name, work):
+        again = new_iteration()
         with self.failure(), contextlib.suppress(braid.AbortedError):
             return work()
         seen[name] += 1
+        again()
         with self.failure(), contextlib.suppress(braid.AbortedError):
             return work()
         seen[f"{name} again"] += 1
+        again()
         return work()
 
     def iterate(self, model, optimizer, iteration):

@@ -5,6 +5,7 @@ import functools
 import itertools
 from unittest import mock
 
+import pytest
 import torch.distributed as dist
 
 import braid
@@ -67,6 +68,15 @@ def new_iteration():
     begin = functools.partial(braid.torch.iteration, ("new", next(_names)))
     begin()
     return begin
+
+
+@contextlib.contextmanager
+def failing_try():
+    """The block is a try that aborts. It is then begun again."""
+    again = new_iteration()
+    with pytest.raises(braid.AbortedError) as caught:
+        yield caught
+    again()
 
 
 def forget_iterations():

@@ -79,10 +79,12 @@ def check(model, seeds, factor=1, tolerance=1e-5):
 def accumulates_and_retries(model, sync):
     for seed in range(3):
         if seed != 1:
+            sync.iteration((seed, "fails"))
             if LAST:
                 spoil_next_step(sync)
             with pytest.raises(braid.AbortedError):
                 backward(model, seed)
+        sync.iteration(seed)
         before = sync.job.commits
         backward(model, seed)
         assert sync.job.commits == before + 1, "one backward pass is one step"

@@ -202,6 +202,7 @@ def a_call_may_give_up_sooner_than_its_group():
     has_happened("timeout").touch()
     assert time.monotonic() - began < 60
     time.sleep(4 * (RANK >= 2))  # the next call has the group's again
+    braid.torch.iteration(0)
     dist.all_reduce(tensor)
     assert tensor.tolist() == [60, 64]
     if RANK:  # rank 1 waits for its neighbour, and the others for that site

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
+from faults import failing_try
 from launch import init_at_site, spoil_next_step
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import post_localSGD_hook
@@ -110,7 +111,7 @@ def a_retry_after_accumulation_is_right_or_raises():
         layer = nn.Linear(1, 2, bias=False)
         model = DistributedDataParallel(layer) if switch == "no_sync" else with_hsdp(layer)
         for set_to_none in (True, False, None):
-            with pytest.raises(braid.AbortedError):
+            with failing_try():
                 accumulate(model, switch, [1.0, 10.0, 100.0], spoil=True)
             if set_to_none is not None:
                 model.zero_grad(set_to_none)

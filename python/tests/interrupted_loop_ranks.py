@@ -70,12 +70,10 @@ class InterruptedLoop(FailingLoop):
         self.world = self.signal = None
 
     def keeps_the_rules(self):
-        if self.repeats_calls and (self.has_signals or self.in_forward):
+        if (self.has_signals or self.has_aborts) and (self.repeats_calls or not self.named):
             return False
-        if self.buffers and self.has_aborts and self.calls.get("first") and not self.named:
-            return False  # that call might be a failed one, repeated
         if self.has_signals or (self.has_aborts and self.groups & PARTS):
-            return self.named and (self.closes or self.repeats_calls)
+            return self.closes
         return True
 
     def wrap(self, model, mesh):

@@ -11,6 +11,7 @@ from pathlib import Path
 import like_cuda
 import torch
 import torch.distributed as dist
+from faults import new_iteration
 from launch import init_at_site, spoil_next_step
 from loops import Loop
 from torch.distributed.device_mesh import init_device_mesh
@@ -39,10 +40,12 @@ def train_fixed(loop, mesh):
         dist.barrier()
     for iteration in range(loop.iterations):
         if iteration == loop.abort_at:
+            again = new_iteration()
             with contextlib.suppress(braid.AbortedError):
                 loop.gradients(model, optimizer, iteration, RANK, SITE, lambda: RANK == loop.victim * PER_SITE and spoil_next_step(sync))
                 raise SystemExit("the spoilt step committed")
             seen["aborts"] += 1
+            again()
         loop.gradients(model, optimizer, iteration, RANK, SITE)
         optimizer.step()
     return model, [SITES] * loop.iterations

@@ -15,7 +15,7 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote, doubt, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, doubt, failing_try, forget_iterations, new_iteration
 from launch import init_at_site
 from signals import Signalled, signal_at_line
 from torch import nn
@@ -203,7 +203,7 @@ def a_blocking_call_writes_only_what_has_committed():
     with mock.patch.object(_collectives, "_PART_BYTES", 400):
         for tensor, here in itertools.product([mine(1), mine(7), mine(333), mine(30, 11).t()], (RANK == 0, RANK == WORLD - 1)):
             tensor.fill_(RANK + 1)
-            with at_vote(1, abort, here), pytest.raises(braid.AbortedError):
+            with at_vote(1, abort, here), failing_try():
                 dist.all_reduce(tensor)
             assert (tensor == RANK + 1).all()
             with expect_launches():
@@ -218,7 +218,7 @@ def a_neighbour_may_make_the_call_asynchronous():
 
 
 def neighbours_that_differ_launch_nothing():
-    with expect_launches(False), pytest.raises(braid.AbortedError):
+    with expect_launches(False), failing_try():
         dist.all_reduce(mine(8 + RANK % 2))
     dist.all_reduce(tensor := mine(8))
     assert (tensor == TOTAL).all()

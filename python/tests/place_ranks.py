@@ -17,7 +17,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, failing_try, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -230,7 +230,7 @@ def reentrant_checkpoints_are_right():
         model.forward = lambda x: model[2](checkpoint(model[1], checkpoint(model[0], x.requires_grad_(), use_reentrant=True), use_reentrant=True))
         optimizer = torch.optim.SGD(wrap(model, kind).parameters(), lr=0.1)
         for iteration in range(2):
-            with abort_at_call(2, LAST), pytest.raises(braid.AbortedError):
+            with abort_at_call(2, LAST), failing_try():
                 loss(model, iteration).backward()
             optimizer.zero_grad()
             loss(model, iteration).backward()
@@ -243,7 +243,7 @@ def a_shard_that_never_moves_is_retried():
     model = fully_shard(nn.Embedding(WORLD, 4), mesh=meshes["fsdp"])
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     for _ in range(2):
-        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        with at_vote(1, abort, LAST), failing_try():
             dist.barrier()
         optimizer.zero_grad(set_to_none=False)
         for _ in range(2):
@@ -253,7 +253,7 @@ def a_shard_that_never_moves_is_retried():
 
 def a_first_gather_by_hand_is_retried():
     model = wrap(network(), "fsdp")
-    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+    with abort_at_call(1, LAST), failing_try():
         model.unshard(async_op=True).wait()
     model.unshard(async_op=True).wait()
     model.reshard()
@@ -641,6 +641,7 @@ def a_failure_reaches_whoever_polls_or_chains():
             threading.Event().wait(0.002)
 
     for nth, end in [(1, poll), (1, torch.futures.Future.wait), (2, poll)]:
+        new_iteration()
         later = ones()
         with at_vote(nth, abort, LAST), pytest.raises(braid.AbortedError):
             future = with_the_last_rank_held_back(lambda: dist.all_reduce(ones(), async_op=True).get_future())
@@ -708,6 +709,7 @@ def a_callbacks_message_is_not_overtaken_in_silence():
 def a_callback_does_not_spoil_a_retry():
     """It hears of the failure. If it does not look, it may have worked on what was put back."""
     for add, looks in itertools.product(("then", "add_done_callback"), (True, False)):
+        new_iteration()
         total, group, ran = ones(), dist.new_group(), threading.Event()
 
         def callback(done):

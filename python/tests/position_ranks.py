@@ -154,7 +154,7 @@ def a_call_that_the_others_leave_out_after_its_abort():
             count(1)
         count(2)
 
-    with lost_world("out of phase"):
+    with lost_world("followed a failed step", not LAST):
         model = wrapped("hsdp")
         until_done(iterate, 0)
 
@@ -199,6 +199,19 @@ def tries_come_to_an_end():
 # Failures.
 
 
+def nothing_follows_a_failure():
+    """Ranks might repeat the failed call, leave it out or begin again, and no call shows which."""
+    calls = braid.torch.begin, lambda group: dist.isend(torch.ones(1), (RANK + 1) % WORLD, group), dist.barrier
+    for is_named, call in itertools.product((False, True), calls):
+        with lost_world("followed a failed step.*braid.torch.iteration"):
+            second = dist.new_group()
+            if is_named:
+                iteration(0)
+            with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+                count(1)
+            call(second)
+
+
 def a_subgroups_retry():
     def iterate(number, repeats, calls_again, tries):
         count(number)
@@ -212,7 +225,7 @@ def a_subgroups_retry():
         (False, False, False, lost_world("outside this group have not.*braid.torch.iteration", LAST)),
         (True, False, False, lost_world("out of phase")),
         (True, False, True, world()),
-        (True, True, False, world()),
+        (True, True, False, lost_world("followed a failed step", RANK in PAIR)),
     ]:
         with ending:
             pair = dist.new_group(PAIR)
@@ -223,7 +236,7 @@ def a_subgroups_retry():
 def ranks_that_hear_in_different_iterations():
     """The last has begun its next call by then. Each repeats the call of the iteration that it is in."""
     for apart in (False, True):
-        with lost_world("out of phase"):
+        with lost_world("followed a failed step", not LAST):
             group = dist.new_group() if apart else None
             with at_vote(1, abort, LAST):
                 work = dist.all_reduce(torch.tensor([0]), group=group, async_op=True)
@@ -247,12 +260,14 @@ def a_forward_pass_whose_calls_are_undone():
         model, sync = DistributedDataParallel(network(), find_unused_parameters=True), dist.group.WORLD.sync
         model.module.register_forward_pre_hook(inside)
         fails = True
+        iteration(0)
         with pytest.raises(braid.AbortedError):
             value = loss(model, 0)
             count(1)
         if not LAST:
             with pytest.raises(braid.BraidError, match="forward pass have been undone"):
                 value.backward()
+        iteration(1)
         count(1)
 
 

@@ -18,7 +18,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, doubt, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, doubt, failing_try, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed._composable.replicate import replicate
@@ -81,7 +81,7 @@ def ddp_is_retried():
             model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005, static_graph=way == "static")
             for _ in range(iteration):
                 backward(model)
-            with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
+            with abort_at_call(nth, LAST), failing_try():
                 backward(model)
             for _ in range(3):
                 before = commits()
@@ -185,7 +185,7 @@ def two_groups_in_any_order():
     both()
     for model in models:  # each agrees on its buckets, for which it waits
         backward(model)
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), failing_try():
         both()
     both()
     for model in models:
@@ -195,7 +195,7 @@ def two_groups_in_any_order():
 def only_gradients_that_are_read_must_be_cleared():
     model = DistributedDataParallel(Network())
     used, unused = (torch.optim.SGD(layer.parameters(), lr=0) for layer in model.module.children())
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), failing_try():
         backward(model)
     used.zero_grad()
     model(mine()).backward()
@@ -208,7 +208,7 @@ def only_gradients_that_are_read_must_be_cleared():
 
 def a_model_that_was_given_up_stops_no_other():
     given_up, model = DistributedDataParallel(Network()), DistributedDataParallel(Network())
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), failing_try():
         backward(given_up)
     again = new_iteration()
     backward(model)
@@ -225,7 +225,7 @@ def a_model_that_was_given_up_stops_no_other():
 def a_failed_pass_under_no_sync_must_be_cleared():
     model = DistributedDataParallel(Network("collective"))
     with model.no_sync():
-        with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+        with abort_at_call(1, LAST), failing_try():
             backward(model)
         with pytest.raises(braid.BraidError, match="zero_grad"):
             model(mine()).backward()
@@ -236,7 +236,7 @@ def a_failure_before_the_last_backward_pass_is_retried():
         model = DistributedDataParallel(Network(), find_unused_parameters=unused)
         for _ in range(3):
             model(mine())
-            with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            with at_vote(1, abort, LAST), failing_try():
                 dist.barrier()
             with model.no_sync():
                 backward(model)
@@ -252,7 +252,9 @@ def powersgd_forgets_a_failed_pass():
         model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, min_compression_rate=1), powerSGD_hook.powerSGD_hook)
         for iteration in range(5):
             inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
+            again = new_iteration()
             for fails in [True] * (iteration == abort_at) + [False]:
+                again()
                 model.zero_grad()
                 model(inputs + 1).square().sum().backward()
                 loss = model(inputs).square().sum()
@@ -308,7 +310,7 @@ def one_rank_may_validate_alone_after_a_retry():
     for _ in range(2):
         backward(model)
     model(mine())
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), failing_try():
         dist.barrier()
     with model.no_sync():
         backward(model)
@@ -384,7 +386,7 @@ def a_future_does_not_wait():
             dist.send(torch.ones(1), WORLD - 1)
         wait(future)
         assert total == WORLD * MEAN
-        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        with at_vote(1, abort, LAST), failing_try():
             wait(dist.all_reduce(total, async_op=True).get_future())
 
 
@@ -457,7 +459,7 @@ def the_guard_compares_after_a_failure():
             model = DistributedDataParallel(Network())
             for _ in range(3):
                 backward(model)
-            with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            with at_vote(1, abort, LAST), failing_try():
                 dist.barrier()
             for _ in range(steps_later):
                 backward(model)
@@ -496,6 +498,7 @@ def retry_until_lost(call, why):
     with pytest.raises(braid.JobLostError, match=why):
         for _ in range(5):
             with contextlib.suppress(braid.AbortedError):
+                braid.torch.iteration(0)
                 call()
     with pytest.raises(braid.JobLostError):
         dist.barrier()
@@ -560,21 +563,6 @@ def a_neighbour_that_stops_early_is_no_mismatch():
         assert (caught.value.site, caught.value.cause) == ("north", "requested")
 
 
-def timeouts_between_updates_are_progress():
-    outcomes, optimizer = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60)), torch.optim.SGD([torch.ones(1)])
-    late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
-        dist.barrier()
-    for updates in (True, False):
-        with contextlib.nullcontext() if updates else pytest.raises(braid.JobLostError):
-            for _ in range(5):
-                outcomes.commit(mock.Mock(), 0, False)
-                with contextlib.suppress(braid.AbortedError):
-                    outcomes.commit(late, time.monotonic() - 60, False)
-                if updates:
-                    optimizer.step()
-
-
 def timeouts_in_different_iterations_are_progress():
     late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
     for names, is_stuck in [("abcde", False), ("aaaaa", True)]:
@@ -625,6 +613,7 @@ def a_model_on_part_of_the_world_is_retried():
         model = DistributedDataParallel(Network(), process_group=group)
         with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
             backward(model)
+        braid.torch.iteration((0, "again"))  # the same name would send the other ranks back too
         backward(model)
         check(model)
 
@@ -720,7 +709,7 @@ def noting_an_invitation_to_retry():
         if RANK == 0:
             Path(STORE).with_name("invited").touch()
         else:
-            retry_until_lost(dist.barrier, "east has died or left")
+            retry_until_lost(dist.barrier, "east has died or left|had no name")
     except braid.JobLostError as lost:
         assert RANK > 0 or "cannot be tried again" in str(lost)
     else:

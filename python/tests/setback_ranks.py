@@ -32,11 +32,6 @@ from braid.torch._steps import _work
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
 MOST_TRIES = 6
-UNNAMED = {  # they have no signal, and so need no iteration()
-    "a_static_graph_may_accumulate_from_its_second_iteration",
-    "a_static_graph_with_unused_parameters_is_right_after_an_abort",
-    "one_rank_may_fail_in_its_own_validation",
-}
 
 
 class Preempted(Exception):
@@ -60,7 +55,7 @@ def count(number, group=None):
 
 
 def until_done(work, settle=braid.torch.settle):
-    again = new_iteration() if is_named else lambda: None
+    again = new_iteration()
     for tries in range(MOST_TRIES):
         try:
             if tries:
@@ -246,19 +241,18 @@ def buckets_in_different_orders_are_never_summed():
 def one_rank_may_fail_in_its_own_validation():
     """Its broadcast is the one with which the others begin their next iteration. So is any that reorders the buckets."""
 
-    def validate(tries):
-        with torch.no_grad():
-            loss(training.model, 0)
+    def validate_and_train(tries):
+        with abort_at_call(nth, RANK == 0 and tries == 0), torch.no_grad():
+            if RANK == 0:
+                loss(training.model, 0)
+        training.gradients()
 
     for failing in ([1, 1, 1], [1, 2, 3], [1, 3, 2]):
         training = Training(2, True)
         for _ in range(2):
             training.iterate()
         for nth in failing:
-            with abort_at_call(nth, RANK == 0):
-                if RANK == 0:
-                    until_done(validate)
-            training.iterate()
+            training.iterate(validate_and_train)
 
 
 # Several groups.
@@ -651,6 +645,7 @@ def an_abort_only_reads_a_broadcasts_root():
     mapped = torch.from_numpy(np.load(path, mmap_mode="r" if LAST else "c"))
     for tensor in (mapped, mapped.t()):
         changed = torch.zeros(2)
+        new_iteration()
         braid.torch.begin()
         with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
             dist.broadcast(tensor, WORLD - 1)
@@ -663,7 +658,6 @@ def an_abort_only_reads_a_broadcasts_root():
 warnings.simplefilter("ignore")
 init_at_site(STORE)
 for case in CASES.split(","):
-    is_named = case not in UNNAMED
     globals()[case]()
     forget_iterations()
 dist.barrier()

@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, failing_try, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -77,9 +77,12 @@ def a_call():
     dist.all_reduce(torch.ones(1))
 
 
-def a_call_fails():
+def a_call_fails(group=None):
+    """It has a name of its own, and so has what follows it."""
+    new_iteration()
     with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
-        a_call()
+        dist.all_reduce(torch.ones(1), group=group)
+    new_iteration()
 
 
 def interrupt():
@@ -90,7 +93,7 @@ def an_abort_inside_the_pass_is_retried():
     for where, nth in [("on_backward", 1), ("on_backward", 2), ("on_backward", 3), ("on_forward", 1)]:
         model, optimizer = with_hsdp()
         setattr(model[2], where, a_call)
-        with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
+        with abort_at_call(nth, LAST), failing_try():
             loss(model, 0).backward()
         for batch in range(2):
             optimizer.zero_grad()
@@ -163,8 +166,7 @@ def held_passes_are_kept_if_nothing_has_cleared_them():
 def held_passes_count_once_after_a_failure_in_another_group():
     group, (model, optimizer) = dist.new_group(), with_hsdp()
     accumulate(model, HOLDS[0], [0, 1])
-    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
-        dist.all_reduce(torch.ones(1), group=group)
+    a_call_fails(group)
     optimizer.zero_grad()
     accumulate(model, HOLDS[0], [0, 1, 2])
     check(optimizer, [0, 1, 2])
@@ -344,7 +346,7 @@ def a_held_pass_that_fails_must_be_cleared():
     for on, cleared in itertools.product((mesh, unsharded), (True, False)):
         model, optimizer = with_hsdp(on=on)
         model[2].on_backward = a_call
-        with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+        with abort_at_call(1, LAST), failing_try():
             accumulate(model, HOLDS[0], [0])
         if cleared:
             optimizer.zero_grad()
@@ -365,7 +367,7 @@ def two_roots_are_one_step():
     loss(model, 0).backward()
     assert sync.job.commits == before + 1
     optimizer.zero_grad(set_to_none=False)
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), failing_try():
         loss(model, 1).backward()
     optimizer.zero_grad(set_to_none=False)
     loss(model, 1).backward()
@@ -390,8 +392,10 @@ def shards_across_sites_are_retried():
         model = sharded(new_network(), across)
         model.set_reshard_after_backward(nth % 2 == 0)
         optimizer = torch.optim.SGD(model.parameters(), lr=0)
+        again = new_iteration()
         with abort_at_call(nth, LAST), contextlib.suppress(braid.AbortedError):
             accumulate(model, HOLDS[0], [0, 2])
+        again()
         optimizer.zero_grad()
         accumulate(model, HOLDS[0], [0, 2])
         check(optimizer, [0, 2])

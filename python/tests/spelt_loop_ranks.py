@@ -1,7 +1,7 @@
-"""What each rank of test_unnamed.py runs for loops that are spelt out: spelt_loop_ranks.py KIND STORE RANK WORLD.
+"""What each rank of test_retry_loops.py runs for loops that are spelt out: spelt_loop_ranks.py KIND STORE RANK WORLD.
 
 A loop is a try, then "|", then what follows the try.
-The letter before "!" fails, in the third iteration, and "?" repeats only that call.
+The letter before "!" fails, in the third iteration.
 
     Z zero_grad()      F a forward pass       N one without gradients   E one in eval mode
     B backward()       b one that is held     C a lone call             M moves the weights, R puts them back
@@ -10,14 +10,13 @@ The letter before "!" fails, in the third iteration, and "?" repeats only that c
 """
 
 import contextlib
-import gc
 import re
 import sys
 
 import pytest
 import torch
 import torch.distributed as dist
-from faults import abort_at_call
+from faults import abort_at_call, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -31,13 +30,11 @@ KIND, STORE, RANK = sys.argv[1], sys.argv[2], int(sys.argv[3])
 
 RIGHT = """
     ZFB!|U  ZFB!|S  ZFB!|H  ZFB!|UEE  ZFB!|UN  CZFB!|U  FZB!|U  ZFbFB!|U  ZFbFB!|H  FZbFB!|U
-    ZFC!B|U  ZFC!B|S  ZFbFC!B|U  ZFbC!FB|U  FZBC!|U  ZFC?B|U  ZFbC?FB|U  ZFBC?|U  ZFBC?|H  ZFBMFB!R|U
-""".split()
-REFUSED = """
-    ZFFB!|U  ZNFB!|U  CZFC!B|U  ZFC?FB|U  ZFBZFB!|U  FZB!|S  FZB!|H  FZBC!|H  FZC!B|S  FZC!B|H  CFZBC!|U
+    ZFC!B|U  ZFC!B|S  ZFbFC!B|U  ZFbC!FB|U  FZBC!|U  ZFBC!|U  ZFBC!|H  ZFBMFB!R|U
+    ZFFB!|U  ZNFB!|U  CZFC!B|U  ZFC!FB|U  ZFBZFB!|U  FZB!|S  FZB!|H  FZBC!|H  FZC!B|S  FZC!B|H  CFZBC!|U
     ZFBMZFB!R|U  ZFBMZFB!R|O  NZFB!|H  FZFbFB!|H  FC!ZFB|S
 """.split()
-REFUSED_WITH_NO_BUFFERS = "ZFBMZFB!|U  ZFBMFB!|U  ZFBMZFB!|O".split()
+MOVED = "ZFBMZFB!|U  ZFBMFB!|U  ZFBMZFB!|O".split()
 
 
 class Script:
@@ -55,9 +52,10 @@ class Script:
         self.weights, self.losses, self.is_moved = list(self.model.parameters()), [], False
         self.optimizer = torch.optim.SGD(self.weights, 0.1)
 
-    def train(self, loop):
+    def train(self, loop, is_named=True):
         body, rest = loop.split("|")
         for i in range(4):
+            again = new_iteration() if is_named else lambda: None
             try:
                 self.play(body, i, fails=i == 2)
                 assert i != 2 or "!" not in body
@@ -65,21 +63,17 @@ class Script:
                 self.losses.clear()
                 if self.is_moved and "R" in body:
                     self.play("R", i)
+                again()
                 self.play(body, i)
             self.play(rest, i)
         return [value.to_local() if hasattr(value, "to_local") else value for value in self.model.state_dict().values()]
 
     def play(self, letters, i, fails=False):
-        steps = re.findall(r"(\w)([!?]?)", letters)
+        steps = re.findall(r"(\w)(!?)", letters)
         for number, (letter, mark) in enumerate(steps):
             is_held = next((later for later, _ in steps[number:] if later in "Bb"), "") == "b"
-            try:
-                with abort_at_call(1, RANK == 0) if fails and mark else contextlib.nullcontext():
-                    self.do(letter, i, 100 * i + 10 * number + RANK, is_held)
-            except braid.AbortedError:
-                if mark != "?":
-                    raise
-                self.do(letter, i, 0, is_held)
+            with abort_at_call(1, RANK == 0) if fails and mark else contextlib.nullcontext():
+                self.do(letter, i, 100 * i + 10 * number + RANK, is_held)
 
     def do(self, letter, i, seed, is_held):
         if letter == "Z":
@@ -94,7 +88,7 @@ class Script:
         elif letter in "MR":
             self.is_moved = letter == "M"
             for weight in self.weights:
-                weight.data.add_(0.05 if self.is_moved else -0.05)
+                weight.data.mul_(2 if self.is_moved else 0.5)
         elif letter == "U" or (letter == "S" and i != 1):
             self.optimizer.step()
         elif letter in "HO":
@@ -117,7 +111,7 @@ class Script:
 
 
 def is_right(loop):
-    got, wanted = Script(True).train(loop), Script(True).train(re.sub("[!?]", "", loop))
+    got, wanted = Script(True).train(loop), Script(True).train(loop.replace("!", ""))
     torch.testing.assert_close(got, wanted, msg=lambda text: f"{loop}: {text}")
 
 
@@ -125,9 +119,11 @@ def first_pass_across_sites():
     """Braid finds such a model only inside that."""
     model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))
     fully_shard(model, mesh=init_device_mesh("cpu", (2,)))
+    again = new_iteration()
     loss = model(torch.randn(6, 4)).sum()
     with pytest.raises(braid.AbortedError), abort_at_call(1, RANK == 0):
         loss.backward()
+    again()
     model.zero_grad()
     model(torch.randn(6, 4)).sum().backward()
     assert model[1].num_batches_tracked == 1
@@ -141,13 +137,12 @@ def main():
         print(loop, flush=True)
         is_right(loop)
     dist.destroy_process_group()
-    for loops, has_buffers in (REFUSED, True), (REFUSED_WITH_NO_BUFFERS, False):
+    for loops, is_named, why in (RIGHT[::2], False, r"call braid.torch.iteration\(n\)"), (MOVED, True, "weights have changed"):
         for loop in loops[some]:
             print(loop, flush=True)
-            gc.collect()  # the last script's model would take this one's optimizers for its own
             init_at_site(STORE)
-            with pytest.raises(braid.JobLostError, match=r"call braid.torch.iteration\(n\)"):
-                Script(has_buffers).train(loop)
+            with pytest.raises(braid.JobLostError, match=why):
+                Script(has_buffers=not is_named).train(loop, is_named)
             dist.destroy_process_group()
 
 

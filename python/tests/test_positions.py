@@ -11,7 +11,7 @@ CASES = {
         "a_rank_that_goes_back_after_the_last_step",
         "a_call_that_the_others_leave_out_after_its_abort",
     ],
-    "refusals": ["nothing_follows_settle", "a_message_is_not_sent_again", "tries_come_to_an_end"],
+    "refusals": ["nothing_follows_settle", "nothing_follows_a_failure", "a_message_is_not_sent_again", "tries_come_to_an_end"],
     "failures": ["a_subgroups_retry", "ranks_that_hear_in_different_iterations", "a_forward_pass_whose_calls_are_undone"],
     "models": [
         "a_rank_that_begins_again_and_says_nothing",

@@ -33,7 +33,6 @@ CASES = {
         "other_threads_have_steps_of_their_own",
         "a_future_does_not_wait",
         "settle_alone_stops_nobody",
-        "timeouts_between_updates_are_progress",
         "timeouts_in_different_iterations_are_progress",
         "a_callback_on_any_thread_shares_the_callers_steps",
         "tries_of_varying_length_end",

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
+from faults import failing_try, new_iteration
 from launch import init_at_site, spoil_next_step
 from torch.distributed import _functional_collectives as functional
 from torch.nn.parallel import DistributedDataParallel
@@ -89,6 +90,7 @@ def failure_raises():
     with pytest.raises(braid.AbortedError):
         braid.torch.commit()
     assert (tensor == RANK + 1).all()
+    new_iteration()
 
     tensor = mine(100)
     braid.torch.begin()
@@ -101,18 +103,20 @@ def failure_raises():
             braid.torch.commit()
         assert caught.value.site == "north"
     assert (tensor == RANK + 1).all()
+    new_iteration()
     dist.all_reduce(tensor)
     assert (tensor == TOTAL).all()
 
 
 def abort_and_retry(calls, tensors):
-    before = [tensor.clone() for tensor in tensors]
+    again, before = new_iteration(), [tensor.clone() for tensor in tensors]
     with contextlib.suppress(braid.AbortedError):
         braid.torch.begin()
         calls()
         braid.torch.abort("no") if LAST else braid.torch.commit()
         assert LAST, "the step committed"
     assert all(map(torch.equal, tensors, before))
+    again()
     calls()
 
 
@@ -190,7 +194,7 @@ def check_training(model, sync):
 
     for spoil in (False, False, True, False):  # DDP lays its buckets out anew for the second
         if spoil:
-            with pytest.raises(braid.AbortedError) as caught:
+            with failing_try() as caught:
                 backward(spoil)
             assert caught.value.site == "north"
         backward()
@@ -319,7 +323,7 @@ def buffers_are_broadcast_again_after_a_failure():
         with model.no_sync():
             model(mine())
             dist.barrier()
-            with pytest.raises(braid.AbortedError):
+            with failing_try():
                 dist.all_reduce(torch.ones(1 + RANK))
             network.count += RANK
             with next_pass():

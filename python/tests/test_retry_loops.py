@@ -1,18 +1,19 @@
-"""Retries in a loop that never calls iteration(). See unnamed_ranks.py."""
+"""A loop's retries are right if it names them, and refused if not. See retry_loop_ranks.py."""
 
 import pytest
 from conftest import run_ranks
 
 SEATS = {"east": [0], "north": [0]}
 CASES = {
-    "retries": "buffers_are_put_back,loaded_buffers_are_kept,weights_that_are_put_back_are_retried,moved_weights_lose_the_job",
+    "retries": "buffers_are_put_back,weights_that_are_put_back_are_retried,moved_weights_lose_the_job",
+    "unnamed": "a_name_after_the_failure_is_too_late",
     "exit": "an_exit_in_a_hooks_callback_leaves_backward",
 }
 
 
 @pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
 def test_ddp(lab, tmp_path, cases):
-    run_ranks(lab, ["unnamed_ranks.py", cases, tmp_path / "store"], SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
+    run_ranks(lab, ["retry_loop_ranks.py", cases, tmp_path / "store"], SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
 
 
 @pytest.mark.parametrize("kind", ["ddp", "hsdp", "bare"])

@@ -1,4 +1,4 @@
-"""What each rank of test_unnamed.py runs: unnamed_ranks.py CASES STORE RANK WORLD."""
+"""What each rank of test_retry_loops.py runs: retry_loop_ranks.py CASES STORE RANK WORLD."""
 
 import contextlib
 import itertools
@@ -7,7 +7,7 @@ import sys
 import pytest
 import torch
 import torch.distributed as dist
-from faults import abort_at_call
+from faults import abort_at_call, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
@@ -35,8 +35,10 @@ def train(body, fails_in=(), update="optimizer"):
     model, failures = network(), []
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     for i in range(4):
+        again = new_iteration()
         while True:
             try:
+                again()
                 optimizer.zero_grad(set_to_none=i != 3)
                 body(model, i, i in fails_in and failures.count(i) < 2)
                 break
@@ -47,7 +49,7 @@ def train(body, fails_in=(), update="optimizer"):
                 (parameter.data if update == "data" else parameter.detach()).sub_(0.1 * parameter.grad)
         elif update == "optimizer" or i != 1:  # as a GradScaler skips one
             optimizer.step()
-    assert len(failures) == (0 if body is repeated_call else 2 * len(fails_in))
+    assert len(failures) == 2 * len(fails_in)
     return model.state_dict()
 
 
@@ -69,44 +71,31 @@ def closing_call(model, i, fails):
         dist.all_reduce(torch.ones(1))
 
 
-def repeated_call(model, i, fails):
-    try:
-        closing_call(model, i, fails)
-    except braid.AbortedError:
-        dist.all_reduce(torch.ones(1))
-    plain(model, i + 10, False)
-
-
 def buffers_are_put_back():
-    bodies = plain, accumulated, closing_call, repeated_call
+    bodies = plain, accumulated, closing_call
     for body, update in itertools.product(bodies, ("optimizer", "skips", "hand", "data")):
         torch.testing.assert_close(train(body, (0, 2, 3), update), train(body, (), update), msg=f"{body.__name__}, {update}")
 
 
-def loaded_buffers_are_kept():
+def a_name_after_the_failure_is_too_late():
     model = network()
     with pytest.raises(braid.AbortedError):
         plain(model, 0, True)
-    model.module[1].num_batches_tracked.fill_(70)
-    model.zero_grad()
-    plain(model, 0, False)
-    assert model.module[1].num_batches_tracked == 71
+    with pytest.raises(braid.JobLostError, match="had no name"):
+        braid.torch.iteration(0)
 
 
 def sharpness_aware(puts_back):
     def body(model, i, fails):
-        def move(sign):
-            for parameter, step in zip(model.parameters(), steps, strict=True):
-                parameter.detach().add_(sign * step)
-
         plain(model, i, False)
-        steps = [0.05 * parameter.grad for parameter in model.parameters()]
-        move(1)
+        before = [parameter.data for parameter in model.parameters()]
+        for parameter in model.parameters():
+            parameter.data = parameter.data + 0.05 * parameter.grad
         try:
             plain(model, i, fails)
         finally:
-            if puts_back or not fails:
-                move(-1)
+            for parameter, data in zip(model.parameters(), before if puts_back or not fails else []):
+                parameter.data = data
 
     return body
 
@@ -116,7 +105,7 @@ def weights_that_are_put_back_are_retried():
 
 
 def moved_weights_lose_the_job():
-    with pytest.raises(braid.JobLostError, match="moved a model's weights"):
+    with pytest.raises(braid.JobLostError, match="weights have changed in it"):
         train(sharpness_aware(False), [0])
 
 

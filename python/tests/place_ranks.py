@@ -481,7 +481,8 @@ def plainly(model, iteration):
 
 
 def from_numpy(model, generator):
-    model[0].load_state_dict({"weight": torch.from_numpy(generator.random((4, 4))), "bias": torch.zeros(4)})
+    """Not by load_state_dict(), whose source could as well be a checkpoint."""
+    model[0].weight.data.copy_(torch.from_numpy(generator.random((4, 4))))
 
 
 def mapped(model, iteration):
@@ -525,8 +526,11 @@ def copies_by_hand_are_compared_with_that_of_rank_0():
     for iteration in (RANK, RANK == 0):
         with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
             start_afresh(lambda model: by_hand(model, iteration))
-    start_afresh(lambda model: by_hand(model, 0), lambda model: RANK or by_hand(model, 1))
-    start_afresh(lambda model: by_hand(model, 0), lambda model: saved(1) if RANK else by_hand(model, 1))
+    for later in (lambda model: RANK or by_hand(model, 1), lambda model: saved(1) if RANK else by_hand(model, 1)):
+        with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+            start_afresh(lambda model: by_hand(model, 0), later)
+    with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+        start_afresh(lambda model: plainly(model, 0), lambda model: RANK or plainly(model, 1))
 
 
 def what_the_broadcast_is_for_still_works():
@@ -547,7 +551,6 @@ def what_the_broadcast_is_for_still_works():
     start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), from_numpy(model, np.random)))
     start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), np.random.random(312 - 16), from_numpy(model, np.random)))
     np.random.seed(0)
-    start_from(lambda model: plainly(model, 0), at_first_rank)
     start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))
 
 

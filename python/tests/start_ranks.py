@@ -4,6 +4,7 @@ import argparse
 import copy
 import itertools
 import os
+import pickle
 import sys
 import warnings
 from pathlib import Path
@@ -42,6 +43,11 @@ def save(path):
     torch.save(argparse.Namespace(parts=Parts(model=state)), f"{path}.object")
     torch.save({name: value.to(torch.float8_e4m3fn) for name, value in state.items()}, f"{path}.fp8")
     torch.save(nn.utils.parameters_to_vector(state.values()), f"{path}.vector")
+    Path(f"{path}.pickle").write_bytes(pickle.dumps(state))
+    Path(f"{path}.lists").write_bytes(pickle.dumps({name: value.tolist() for name, value in state.items()}))
+    scripted = network()
+    nn.utils.vector_to_parameters(nn.utils.parameters_to_vector(state.values()), scripted.parameters())
+    torch.jit.save(torch.jit.script(scripted), f"{path}.jit")
     dcp.save(state, checkpoint_id=path, no_dist=True)
     safetensors.torch.save_file(state, f"{path}.st")
     for name, value in state.items():
@@ -50,6 +56,10 @@ def save(path):
 
 def by_numpy(path, **options):
     return {name: torch.from_numpy(np.load(f"{path}{name}.npy", **options)) for name in NAMES}
+
+
+def unseen(path):
+    return {name: torch.tensor(value) for name, value in pickle.loads(Path(f"{path}.lists").read_bytes()).items()}
 
 
 def loading(read):
@@ -129,6 +139,15 @@ for seeds, way, who in itertools.product(SEEDS, WAYS, RIGHT | WRONG):
 for way, who in itertools.product(["torch.load, loading", "safetensors, by_hand", "dcp"], RIGHT | WRONG):
     assert is_refused(start(SITE, WAYS[way], (RIGHT | WRONG)[who]).requires_grad_(False).append(nn.Linear(1, 1))) == (who in WRONG), (way, who)
 
+OTHER_READERS = [
+    by_numpy,
+    lambda path: pickle.loads(Path(f"{path}.pickle").read_bytes()),
+    lambda path: torch.jit.load(f"{path}.jit").state_dict(),
+]
+for number, way in enumerate([*map(loading, [*OTHER_READERS, unseen]), *map(by_hand, OTHER_READERS)]):
+    for who, age in (RIGHT | WRONG).items():
+        assert is_refused(start(SITE, way, age)) == (who in WRONG), (number, who)
+
 # A script may seed again once it has made its model.
 for before, after in itertools.product(SEEDS.values(), repeat=2):
     model = start(before, None, None)
@@ -144,7 +163,8 @@ for seed in SEEDS.values():
     model = start(seed, plainly, 0)
     if RANK == 0:
         plainly(model, FOLDER / "0-1")
-    assert not is_refused(copy.deepcopy(model))
+    assert is_refused(copy.deepcopy(model)), "rank 0 has loaded more often, but its checkpoint may be the older"
+    assert not is_refused(copy.deepcopy(start(seed, plainly, RIGHT["rank 0"])))
 
 model = start(RANK, WAYS["vector"], RIGHT["all"])
 model[2].reset_parameters()
@@ -157,10 +177,10 @@ if int(os.environ["SITE_SIZE"]) > 1:
 
 # A reader that Braid does not see, under one seed. A right script that looks the same follows the error's advice.
 for age in WRONG.values():
-    assert is_refused(start(0, by_hand(by_numpy), age))
+    assert is_refused(start(0, by_hand(unseen), age))
 with pytest.raises(braid.DivergedError, match="init_sync=False"):
-    DistributedDataParallel(start(0, by_hand(by_numpy), RIGHT["rank 0"]))
-model = start(0, by_hand(by_numpy), RIGHT["rank 0"])
+    DistributedDataParallel(start(0, by_hand(unseen), RIGHT["rank 0"]))
+model = start(0, by_hand(unseen), RIGHT["rank 0"])
 for t in model.state_dict().values():
     dist.broadcast(t, 0)
 wrapped = DistributedDataParallel(model, init_sync=False)

@@ -18,3 +18,8 @@ def outline(module: torch.nn.Module) -> object:
     """It compares equal for as long as the module has the same children, as many hooks, and parameters of the same names."""
     hooks = module._forward_pre_hooks, module._forward_hooks, module._backward_pre_hooks, module._backward_hooks
     return dict(module._modules), list(map(len, hooks)), {name for name, value in module._parameters.items() if value is not None}
+
+
+def own_parameters(module: torch.nn.Module) -> list[Any]:
+    """A module may override named_parameters(). Some may be None."""
+    return list(module._parameters.values())

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 from torch.utils.weak import WeakIdKeyDictionary
@@ -23,7 +24,7 @@ _files_mapped: set[tuple[int, ...]] = set()
 
 
 def after_each_read(read: Callable[[list[Any]], None]) -> None:
-    """Call it with all that torch.load(), and so DCP, has read, or safetensors, and so from_pretrained()."""
+    """Call it with all that is read by torch.load(), and so DCP and pickle, by safetensors, torch.jit.load() or numpy.load()."""
 
     def followed(reader: Callable[..., Any], unpack: Callable[..., list[Any]] | None = None) -> Any:
         @functools.wraps(reader)
@@ -36,9 +37,19 @@ def after_each_read(read: Callable[[list[Any]], None]) -> None:
 
         return reading
 
-    for module, name in (torch.serialization, "_load"), (torch.serialization, "_legacy_load"), (torch, "frombuffer"):
+    for module, name in (torch.serialization, "_load"), (torch.serialization, "_legacy_load"), (torch, "frombuffer"), (torch.jit, "load"):
         setattr(module, name, followed(getattr(module, name)))
+    np.lib.format.read_array = followed(np.lib.format.read_array, _array_as_tensor)
+    torch.storage._load_from_bytes = followed(torch.storage._load_from_bytes, _storage_as_tensor)
     setattr(torch.UntypedStorage, "from_file", staticmethod(followed(torch.UntypedStorage.from_file, _safetensors_in)))
+
+
+def _array_as_tensor(array: Any, *args: Any, **kwargs: Any) -> list[Any]:
+    return [torch.from_dlpack(array)]
+
+
+def _storage_as_tensor(storage: Any, *args: Any) -> list[Any]:
+    return [torch.empty(0, dtype=storage.dtype, device=storage._untyped_storage.device).set_(storage._untyped_storage)]
 
 
 def _safetensors_in(storage: torch.UntypedStorage, filename: str, *args: Any, **kwargs: Any) -> list[Any]:
@@ -55,10 +66,13 @@ def _safetensors_in(storage: torch.UntypedStorage, filename: str, *args: Any, **
     return [data[8 + length :][slice(*entry["data_offsets"])].view(_SAFETENSORS[entry["dtype"]]) for entry in entries]
 
 
-def after_each_load(loaded: Callable[[torch.nn.Module, str, Any, Any], None]) -> None:
-    """Call it with the module, name, parameter and source of all that load_state_dict() writes, or dcp.load(), which has no source.
+def follow_state_dicts(
+    given: Callable[[Any], None], is_foreign: Callable[[Any], bool], loaded: Callable[[torch.nn.Module, str, Any, bool], None]
+) -> None:
+    """Call ``loaded`` with the module, name and parameter of all that load_state_dict() or dcp.load() writes.
 
-    Neither has a hook that is global. DCP writes into what state_dict() gave, so that is followed too.
+    Its last argument is what ``is_foreign`` said of the source beforehand. ``given`` has each module of a state_dict().
+    None of them has a hook that is global. DCP writes into what state_dict() gave.
     """
     save, load = torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict
     saved = WeakIdKeyDictionary()  # modules
@@ -74,7 +88,7 @@ def after_each_load(loaded: Callable[[torch.nn.Module, str, Any, Any], None]) ->
             result = read(*args, **kwargs)
             for slot, version in before:
                 if slot[2]._version != version:
-                    loaded(*slot, None)
+                    loaded(*slot, True)
             return result
 
         loader._load_state_dict = reading
@@ -84,6 +98,7 @@ def after_each_load(loaded: Callable[[torch.nn.Module, str, Any, Any], None]) ->
         save(module, *args, **kwargs)
         if not torch.compiler.is_compiling():
             saved[module] = None
+            given(module)
             loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")  # it is slow to import
             if hasattr(loader, "_load_state_dict"):
                 follow_dcp(loader)
@@ -91,11 +106,11 @@ def after_each_load(loaded: Callable[[torch.nn.Module, str, Any, Any], None]) ->
     @functools.wraps(load)
     def loading(module: Any, state_dict: Any, prefix: str, *args: Any, **kwargs: Any) -> None:
         own = {} if torch.compiler.is_compiling() else module._parameters  # a module may override named_parameters()
-        itself = {name for name, parameter in own.items() if _is_itself(state_dict.get(prefix + name), parameter)}
+        sources = {name: state_dict[prefix + name] for name in own if prefix + name in state_dict}
+        foreign = {name: is_foreign(source) for name, source in sources.items() if not _is_itself(source, own[name])}
         load(module, state_dict, prefix, *args, **kwargs)
-        for name in own.keys() - itself:
-            if prefix + name in state_dict:
-                loaded(module, name, own[name], state_dict[prefix + name])
+        for name in foreign:
+            loaded(module, name, own[name], foreign[name])
 
     torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict = saving, loading
 

@@ -12,7 +12,9 @@ from types import ModuleType
 from typing import Any
 
 import torch
+from torch.utils.weak import WeakIdKeyDictionary
 
+from .._compat.modules import own_parameters
 from ._guard import digest
 
 Tensor = torch.Tensor
@@ -22,6 +24,8 @@ _MOST_SAMPLES = 1 << 19  # a data set may be read in the same way, before or aft
 _CASTS = torch.float32, torch.float16, torch.bfloat16
 _samples: dict[int, None] = {}  # in the order of reading
 _storages: weakref.WeakSet[Any] = weakref.WeakSet()
+_own_storages: weakref.WeakSet[Any] = weakref.WeakSet()
+modules = WeakIdKeyDictionary()  # all that have made a parameter, or given a state_dict()
 _vectors: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()  # those of one flat tensor, with their digests
 
 
@@ -79,15 +83,31 @@ def note_parts(parameters: Iterable[Tensor]) -> None:
     is_intact = functools.cache(lambda storage: storage in _vectors and _vectors[storage] == _digest_of(storage))
     for each in filter(has_values, parameters):
         if is_intact(each.untyped_storage()):
-            note_copy(each, None)
+            note_values(each)
 
 
-def note_copy(copy: Tensor, source: Any) -> None:
-    """It has been read if it has no source, or that is a view of what has, or of a file that some other reader has mapped."""
-    storage = source.untyped_storage() if has_values(source) else None
-    is_view = storage is not None and (storage in _storages or (not storage.resizable() and _is_mapped(storage.data_ptr())))
-    if has_values(copy) and (source is None or is_view):
-        _samples.update(dict.fromkeys(_pick(copy, _CASTS)))
+def note_values(tensor: Tensor) -> None:
+    if has_values(tensor):
+        _samples.update(dict.fromkeys(_pick(tensor, _CASTS)))
+
+
+def note_own(module: torch.nn.Module) -> None:
+    """It has given a state_dict(), which may outlive it."""
+    modules[module] = None
+    _own_storages.update(each.untyped_storage() for each in own_parameters(module) if has_values(each))
+
+
+def is_foreign(source: Any) -> bool:
+    """Whether what is about to be loaded may be a checkpoint, from whatever reader: it is no copy of this process's own weights."""
+    if not has_values(source):
+        return False
+    if source.untyped_storage() in _storages or sample_of(source):
+        return True
+    if isinstance(source, torch.nn.Parameter) or source.untyped_storage() in _own_storages:
+        return False
+    (sample,) = _pick(source, [torch.float32])
+    alike = (each for module in list(modules) for each in own_parameters(module) if has_values(each) and each.shape == source.shape)
+    return not any(sample in _pick(each, _CASTS) for each in alike)
 
 
 def _is_mapped(address: int) -> bool:

@@ -4,6 +4,7 @@ That broadcast would hide a site that resumed from an older checkpoint. But it i
 gets one model, and how one that reads a checkpoint only at rank 0 spreads it. So each parameter is compared as
 load_state_dict() or dcp.load() left it, and as DDP finds it:
 
+    ranks that have both loaded it must agree;
     of a site's ranks, only those count that have written it most;
     rank 0's site is compared with no other if rank 0 has written it more than they all have;
     the rest must agree, unless each value may be a random one.
@@ -57,19 +58,21 @@ _generators: dict[int, int] = {}  # by seed, a digest of the state as the last p
 
 @functools.cache
 def follow_loads() -> None:
-    torch.nn.modules.module.register_module_parameter_registration_hook(_note_generator)
+    torch.nn.modules.module.register_module_parameter_registration_hook(_note_new_parameter)
     _compat.state_dicts.after_each_read(_read.note)
-    _compat.state_dicts.after_each_load(_note_load)
+    _compat.state_dicts.follow_state_dicts(_read.note_own, _read.is_foreign, _note_load)
 
 
-def _note_generator(*unused: object) -> None:
+def _note_new_parameter(module: torch.nn.Module, *unused: object) -> None:
     if not torch.compiler.is_compiling():
+        _read.modules[module] = None
         with suppress(RuntimeError):  # as under a mode that fakes tensors
             _generators[torch.initial_seed()] = zlib.crc32(torch.get_rng_state().numpy().data)
 
 
-def _note_load(module: torch.nn.Module, name: str, parameter: Tensor, source: Any) -> None:
-    _read.note_copy(parameter, source)
+def _note_load(module: torch.nn.Module, name: str, parameter: Tensor, is_foreign: bool) -> None:
+    if is_foreign:
+        _read.note_values(parameter)
     changed, last = _loads.setdefault(module, {}).get(name, [_NOTHING] * 2)
     now = _look_at(parameter, last, is_load=True)
     _loads[module][name] = changed if now.values == last.values else now, now
@@ -126,14 +129,25 @@ class Start:
         leads = any(root.writes // _READ > max(each.writes for each in rest[1:] or rest) // _READ for root, *rest in table)
         odd_sites = functools.partial(_odd_sites, sizes=sizes, is_seeded_by_site=by_site, leads=leads)
         rows = [(*parameters[number // 2], held) for number, held in enumerate(table)]
-        suspects = [(name, held) for name, parameter, held in rows if (parameter.requires_grad or _was_loaded(held)) and odd_sites(held)]
-        if not suspects:
-            return
-        moved_on = torch.tensor([group.rank() == 0 and _has_moved_on(*held) for _, held in suspects], device="cpu")
-        group.sync.all_reduce(moved_on, "max").wait()
-        for (name, held), is_ahead in zip(suspects, moved_on.tolist()):
-            if odd := odd_sites(held, has_moved_on=is_ahead):
+        for name, parameter, held in rows:
+            if (parameter.requires_grad or _was_loaded(held)) and (odd := odd_sites(held)):
                 raise DivergedError(name, odd, [site for site in sizes if site not in odd], _ADVICE)
+        self._compare_loads(group, parameters, list(sizes))
+
+    def _compare_loads(self, group: Any, parameters: Sequence[tuple[str, Tensor]], sites: list[str]) -> None:
+        """The last values that each rank has loaded, however often it has. A rank that has loaded none does not count."""
+        own = []
+        for _, parameter in parameters:
+            loaded, now = self._held.get(id(parameter), [_NOTHING] * 2)
+            sample = min(now.samples) or min(loaded.samples)
+            own.append(_Held(1, now.values, {sample}, {0}, {0}) if sample else _NOTHING)
+        for (name, _), (_, *columns) in zip(parameters, _swap(group, own, sites.index(group.sync.job.site))):
+            rows = {site: held for site, held in zip(sites, columns) if held.writes}
+            samples, values = ({n for held in rows.values() for n in getattr(held, kind)} for kind in ("samples", "values"))
+            if len(samples) > 1 and len(values) > 1:
+                usual = {max(next(iter(rows.values())).samples)}
+                odd = [site for site, held in rows.items() if held.samples != usual]
+                raise DivergedError(name, odd, [site for site in rows if site not in odd], _ADVICE)
 
 
 def _swap(group: Any, own: list[_Held], site: int) -> list[list[_Held]]:
@@ -153,18 +167,10 @@ def _was_loaded(columns: list[_Held]) -> bool:
     return any(each.writes >= _READ for each in columns)
 
 
-def _has_moved_on(root: _Held, its_site: _Held, *others: _Held) -> bool:
-    """Copies by hand are not counted. But rank 0 is ahead if it has read the others' values too, as only it knows."""
-    theirs = {sample for held in others for sample in held.samples}
-    return root.writes == _READ and theirs.isdisjoint(root.samples) and all(map(_read.was_read, theirs))
-
-
-def _odd_sites(
-    columns: list[_Held], sizes: Mapping[str, int], is_seeded_by_site: bool, leads: bool, has_moved_on: bool = False
-) -> list[str]:
+def _odd_sites(columns: list[_Held], sizes: Mapping[str, int], is_seeded_by_site: bool, leads: bool) -> list[str]:
     """``leads`` says that rank 0 alone has loaded some parameter, from which one that nobody has loaded may have been made."""
     root, rows, (first, *others) = columns[0], dict(zip(sizes, columns[1:])), sizes
-    is_ahead = has_moved_on or all(max(root.writes, leads * _READ) > rows[site].writes for site in others)
+    is_ahead = all(max(root.writes, leads * _READ) > rows[site].writes for site in others)
     if max(root.writes, rows[first].writes) < _READ:  # nothing shows which of its ranks have written by hand
         rows, sizes = {**rows, first: root}, {**sizes, first: 1}
     if root.writes >= _LOAD and all(rows[site].writes == 1 for site in others):  # never written, as after to_empty()

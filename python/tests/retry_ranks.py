@@ -270,7 +270,7 @@ def powersgd_forgets_a_failed_pass():
 
 
 def a_rank_without_memory_does_not_vote():
-    def refuse(undo, output):
+    def refuse(undo, *unused):
         raise _memory.too_little(1 << 20, "placed")
 
     tensor = mine()

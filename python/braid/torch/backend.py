@@ -299,6 +299,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     # Messages.
 
+    @_compat.tensors.on_plain_tensors
     def send(self, tensors: Any, dstRank: int, tag: int = 0) -> MessageWork:  # noqa: N803 (PyTorch's name)
         tensor, peer = _only(tensors), dstRank
         check_tensors([tensor], [])
@@ -310,6 +311,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return self._work_of(delivery, tensor)
 
+    @_compat.tensors.on_plain_tensors
     def recv(self, tensors: Any, srcRank: int | None, tag: int = 0) -> MessageWork:  # noqa: N803
         tensor, peer = _only(tensors), srcRank
         check_tensors([], [tensor])

@@ -12,6 +12,7 @@ from typing import Any, Callable, Sequence
 import torch
 
 from ..._arrays import Reduction, reduction
+from .._compat.tensors import is_plain
 from ._site import Channel
 
 Tensor = torch.Tensor
@@ -111,6 +112,8 @@ def check_tensors(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> None:
                 "Braid needs a plain tensor, not a DTensor, whose ranks may hold different parts: pass its full_tensor(), "
                 "and copy the result back with t.copy_(distribute_tensor(whole, t.device_mesh, t.placements))"
             )
+        if not is_plain(tensor):
+            raise TypeError(f"Braid needs a plain tensor, not a {type(tensor).__name__} that is quantized, nested, fake, batched by vmap or otherwise wrapped")
         if tensor.device.type not in ("cpu", "cuda"):
             raise TypeError(f"Braid needs a tensor on the CPU or a CUDA device, not {tensor.device}: call cpu()")
     for tensor in outputs:

@@ -11,6 +11,7 @@ from torch.distributed import ReduceOp
 
 from ..._arrays import Reduction
 from ..._threads import T
+from .._compat.tensors import on_plain_tensors
 
 _REDUCTIONS: list[tuple[Any, Reduction]] = [
     (ReduceOp.SUM, "sum"),
@@ -55,6 +56,6 @@ def overloaded(*names: str) -> Callable[[Callable[..., T]], Callable[..., T]]:
             named = sorted(kwargs, key=lambda name: ("split" in name, not name.startswith("output")))
             return method(group, *args[:count], *map(kwargs.get, named), Options(**given))
 
-        return call
+        return on_plain_tensors(call)
 
     return decorate

@@ -45,6 +45,12 @@ def _extent(tensor: Tensor) -> range:
     return range(tensor.data_ptr(), tensor.data_ptr() + length)
 
 
+def is_freed(tensor: Tensor) -> bool:
+    """Whether its storage has been resized, and no longer holds it."""
+    storage = tensor.untyped_storage()
+    return bool(tensor.numel()) and tensor.storage_offset() * tensor.element_size() + len(_extent(tensor)) > storage.nbytes()
+
+
 def overlap(some: Iterable[range], others: Sequence[range]) -> bool:
     return any(a.start < b.stop and b.start < a.stop for a in some for b in others)
 

@@ -17,7 +17,8 @@ import numpy as np
 import torch
 
 from .._compat import modules as _modules
-from .._data._staging import local
+from .._compat.tensors import is_plain
+from .._data._staging import is_freed, local
 
 Tensor = torch.Tensor
 
@@ -109,8 +110,9 @@ def _refill(container: Any, items: list[Any]) -> None:
 
 
 def _has_memory(tensor: Tensor) -> bool:
-    is_freed = type(tensor) is Tensor and tensor.layout == torch.strided and tensor.numel() and not tensor.untyped_storage().nbytes()
-    return not (tensor.is_meta or tensor.is_nested or is_freed or torch.nn.parameter.is_lazy(tensor))
+    if tensor.is_meta or tensor.is_nested or torch.nn.parameter.is_lazy(tensor):
+        return False
+    return not (is_plain(tensor) and tensor.layout == torch.strided and is_freed(tensor))
 
 
 def _put_back_tensor(tensor: Tensor, memory: Tensor, values: Tensor) -> None:

@@ -35,7 +35,7 @@ from ...job import Job
 from ...step import Handle, Step
 from .._data._collectives import Collective, Transfer, flatten
 from .._data._site import Site
-from .._data._staging import Arrival, Ready, Streams, copy_in, extents, overlap, raw, shaped_like
+from .._data._staging import Arrival, Ready, Streams, copy_in, extents, is_freed, overlap, raw, shaped_like
 from ._launches import PROPOSALS, Launch, Stage
 from ._outcomes import Outcomes
 from ._sharing import Room, may_lead
@@ -134,8 +134,8 @@ class Launched:
         return arrival.tensor
 
 
-def _have_same_bits(a: torch.Tensor, b: torch.Tensor) -> bool:
-    return torch.equal(raw(flatten([a])), raw(flatten([b])))
+def _is_freed_or_same(a: torch.Tensor, b: torch.Tensor) -> bool:
+    return is_freed(a) or torch.equal(raw(flatten([a])), raw(flatten([b])))
 
 
 def _write(outputs: Sequence[torch.Tensor], values: Sequence[torch.Tensor]) -> None:
@@ -216,7 +216,7 @@ class Pipeline:
             attempt.gpus.update([ready.device] if ready else [])
             with self._sender_streams.after(ready):
                 for tensor in tensors:
-                    self._undo.claim(tensor.data)
+                    self._save(tensor.data)
 
         self._sender.call(functools.partial(self._guard, attempt, claim))
 
@@ -439,8 +439,12 @@ class Pipeline:
 
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
         if collective.keeps and output.is_cpu:
-            return self._undo.claim(output, _have_same_bits)
-        return self._undo.claim(output) if collective.blank is None and not collective.spoils else output
+            return self._undo.claim(output, _is_freed_or_same)
+        return self._save(output) if collective.blank is None and not collective.spoils else output
+
+    def _save(self, output: torch.Tensor) -> torch.Tensor:
+        """A script may free a provisional result once it has used it, as FSDP1 does."""
+        return self._undo.claim(output, lambda output, copy: is_freed(output))
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
         source, itemsize = transfer.source, transfer.source.element_size()

@@ -128,10 +128,12 @@ class Sync:
         self._script.groups.add(self)
         atexit.register(self._exit)
 
+    @_compat.tensors.on_plain_tensors
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
         """Start to reduce the tensor in place."""
         return self.start(_collectives.all_reduce([tensor], op))
 
+    @_compat.tensors.on_plain_tensors
     def broadcast(self, tensor: torch.Tensor, site: int = 0, site_rank: int = 0) -> Work:
         """Start to copy the tensor of rank ``site_rank`` at site number ``site`` to every rank."""
         return self.start(_collectives.broadcast([tensor], tensor, tensor.numel(), site, site_rank))

@@ -78,3 +78,19 @@ def seeded_by_site():
 
 def test_weights_are_compared_without_hsdp(lab, tmp_path):
     assert failed(run(lab, tmp_path, seeded_by_site), "DivergedError", "weight")
+
+
+def frozen_by_rank():
+    model = torch.nn.parallel.DistributedDataParallel(network(), find_unused_parameters=True)
+    optimizer = torch.optim.SGD(model.parameters(), 0.05)
+    for i in range(3):
+        for layer in 0, 1:
+            model.module[2 * layer].requires_grad_((i + dist.get_rank()) % 2 == layer)
+        optimizer.zero_grad()
+        model(batch(i)).square().mean().backward()
+        optimizer.step()
+    return shards(model.parameters())
+
+
+def test_ranks_may_freeze_different_layers(lab, tmp_path):
+    check_like_gloo(lab, tmp_path, frozen_by_rank)

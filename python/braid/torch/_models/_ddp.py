@@ -35,8 +35,16 @@ _AFTER_A_JOIN = (
     "give all ranks the same after it, or set BRAID_GUARD=0"
 )
 _starts: weakref.WeakKeyDictionary[DistributedDataParallel, _start.Start] = weakref.WeakKeyDictionary()
-_numbers: weakref.WeakKeyDictionary[DistributedDataParallel, int] = weakref.WeakKeyDictionary()
+_wrappings: weakref.WeakKeyDictionary[DistributedDataParallel, _Wrapping] = weakref.WeakKeyDictionary()
 _models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
+
+
+class _Wrapping:
+    """What is the same at every rank as a model is wrapped. Each may later freeze other layers. A copy of a model has no number."""
+
+    def __init__(self, ddp: DistributedDataParallel, number: int | None = None) -> None:
+        self.name = f"model {number}"
+        self.trained = {name for name, parameter in ddp.module.named_parameters() if parameter.requires_grad}
 
 
 def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
@@ -73,7 +81,7 @@ def _finish_wrapping(ddp: DistributedDataParallel, has_broadcast: bool) -> None:
         renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
         start.compare(ddp.process_group, [(n, p) for n, p in named if id(p) not in renormed and n not in ddp.parameters_to_ignore])
     if sync := _sync_of(ddp):
-        _numbers[ddp] = next(sync.model_numbers)
+        _wrappings[ddp] = _Wrapping(ddp, next(sync.model_numbers))
 
 
 def _check_builtin_hook(ddp: DistributedDataParallel, kind: Any) -> None:
@@ -161,13 +169,14 @@ class _Model(Recoverer):
     def __init__(self, ddp: DistributedDataParallel) -> None:
         sync = _sync_of(ddp)
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
+        self._wrapping = _wrappings.get(ddp) or _Wrapping(ddp)
         self._watch = Watch(sync, 1, _weakly(self._compared))
         self.buckets = Buckets(ddp, sync, self._watch)
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._is_undone = False  # the calls of its last forward pass have been
-        self._passes = Passes(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings, f"model {_numbers.get(ddp)}")
+        self._passes = Passes(sync, 1, _weakly(self._reduced), self.buckets.reorderings, self._wrapping.name)
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.autograd.NO_PASS  # that added to its gradients
@@ -178,8 +187,8 @@ class _Model(Recoverer):
         self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
         self._is_thorough = False  # this forward pass's writes are looked for in the values
         self._first_digests = WeakIdKeyDictionary()
-        for parameter in self._unhooked if self._watch.compares else []:
-            if self._may_differ(parameter):
+        for name, parameter in self._parameters() if self._watch.compares else []:
+            if name not in self._wrapping.trained or id(parameter) in self._written.embeddings:
                 self._first_digests[parameter] = digest(parameter)
         self.restart = Restart(sync, [ddp.module], _weakly(self._kept_alike))
         self._forecast = Forecast(sync.job, ddp.module.parameters())
@@ -299,6 +308,9 @@ class _Model(Recoverer):
 
     def _kept_alike(self) -> list[Tensor]:
         return [parameter for _, parameter in self._parameters() if id(parameter) not in self._written.embeddings]
+
+    def _reduced(self) -> list[Tensor]:
+        return [p for name, p in self._parameters() if name in self._wrapping.trained and id(p) not in self._written.embeddings]
 
     def _version(self) -> int:
         """It grows when an optimizer changes the weights."""

@@ -12,7 +12,7 @@ import math
 import time
 from collections import Counter
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Callable, Iterable, Iterator
 
 import torch
@@ -48,6 +48,7 @@ class Loose:
     LEFT_OUT = -1
 
     digests: Tensor
+    is_trained: bool = False
 
 
 def is_on() -> bool:
@@ -122,7 +123,7 @@ class Guard:
         self._sync, self._teams, self._team = sync, teams, sync.site.sending.rank % teams
         self._names: list[str] = []
         self._digests: list[int] = []
-        self._loose: list[tuple[str, Tensor]] = []
+        self._loose: list[tuple[str, Loose]] = []
         self._spent = 0.0  # seconds, in getting ready for the next comparison
         self._summary: Tensor | None = None  # if this step compares
         self._work: Work | None = None
@@ -152,13 +153,13 @@ class Guard:
             return
         with self.timed():
             began, named = time.monotonic(), list(state())
-            self._loose = [(name, value.digests.cpu()) for name, value in named if isinstance(value, Loose)]
+            self._loose = [(name, replace(value, digests=value.digests.cpu())) for name, value in named if isinstance(value, Loose)]
             named = [(name, value) for name, value in named if not isinstance(value, Loose)]
             self._names, self._digests = [name for name, _ in named], [digest(value) for _, value in named]
         wait = math.floor((self._spent + _SENDING_COST) * self.peers / _SHARE * self._steps / (began - self._since))
         self._steps, self._since, self._spent = 0, time.monotonic(), 0.0
         header = torch.tensor([wait, len(self._digests), max(self._sync.job.site_ids.values()) + 1], device="cpu")
-        self._summary = torch.cat([header, bounds_by_team(self._sync, self._teams, _number(self._digests)), *(_loose_bounds(part).flatten() for _, part in self._loose)])
+        self._summary = torch.cat([header, bounds_by_team(self._sync, self._teams, _number(self._digests)), *(_loose_bounds(part.digests).flatten() for _, part in self._loose)])
 
     def send(self) -> None:
         """Add the comparison, if one is due, to the backward pass's step. Outside a pass, make it now."""
@@ -195,7 +196,7 @@ class Guard:
         names, own, advice = [*self._names, *["a tensor that this site lacks"] * tensors], None, self.advice
         if team >= self._teams:
             name, part = self._loose_digest(team - self._teams)
-            names, tensors, own, advice = [name], 1, _loose_bounds(part), _LOOSE_ADVICE
+            names, tensors, own, advice = [name], 1, _loose_bounds(part.digests), advice if part.is_trained else _LOOSE_ADVICE
         elif team == self._team:
             own = _with_negatives([*self._digests, *[0] * (tensors - len(self._digests))])
         table = torch.full((tensors, sites, 2), _NOTHING, device="cpu")
@@ -214,11 +215,11 @@ class Guard:
                 return DivergedError(name, odd, [site for site in by_site if site not in odd], advice)
         return DivergedError("the list of tensors", job.members, [])
 
-    def _loose_digest(self, index: int) -> tuple[str, Tensor]:
-        for name, digests in self._loose:
-            if index < len(digests):
-                return name, digests[index : index + 1]
-            index -= len(digests)
+    def _loose_digest(self, index: int) -> tuple[str, Loose]:
+        for name, loose in self._loose:
+            if index < len(loose.digests):
+                return name, replace(loose, digests=loose.digests[index : index + 1])
+            index -= len(loose.digests)
         raise IndexError(index)
 
 

@@ -7,7 +7,7 @@ since the last pass. If it goes on to the next iteration, it alone has left out 
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Iterable, Sized
+from collections.abc import Callable, Sized
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -54,9 +54,9 @@ class Passes:
         missed: FSDP2's units whose held gradients a zero_grad() has missed, since the last pass that reduced any.
     """
 
-    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]], reorderings: Sized = (), name: str = "") -> None:
+    def __init__(self, sync: Sync, teams: int, trained: Callable[[], list[Tensor]], reorderings: Sized = (), name: str = "") -> None:
         self._name = name
-        self._sync, self._teams, self._parameters, self._reorderings = sync, teams, parameters, reorderings
+        self._sync, self._teams, self._trained, self._reorderings = sync, teams, trained, reorderings
         self._looked_in = _compat.autograd.NO_PASS
         self.restart()
 
@@ -76,9 +76,6 @@ class Passes:
     def expect_gradients(self, watch: Watch | None = None) -> None:
         """Tell the model's Watch first."""
         self._sync.riders[self] = functools.partial(self._ride, watch)
-
-    def _trained(self) -> list[Tensor]:
-        return [parameter for parameter in self._parameters() if parameter.requires_grad]
 
     def _ride(self, watch: Watch | None, attempt: Attempt) -> None:
         last, cleared = self._last, self._cleared

@@ -119,7 +119,7 @@ class Recovery(Recoverer):
     """
 
     def __init__(self, units: Sequence[Unit], sync: Sync, teams: int = 0) -> None:
-        self.passes = Passes(sync, teams, lambda: (parameter for unit in units for parameter in unit.parameters))
+        self.passes = Passes(sync, teams, lambda: [each for unit in units for each in unit.parameters if each.requires_grad])
         self.holding: set[Unit] = set()
         self.takers: dict[Unit, Attempt] = {}
         self._units, self._sync = units, sync

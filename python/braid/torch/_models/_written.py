@@ -57,13 +57,13 @@ class Written:
             at_limit = (norms - embedding.max_norm).abs() <= embedding.max_norm * max(1e-3, 4 * torch.finfo(norms.dtype).eps)
             self._rows[key] = at_limit | self._rows.get(key, False)
 
-    def to_compare(self, parameter: Tensor) -> Tensor | Loose:
+    def to_compare(self, parameter: Tensor) -> Loose:
+        """It has the same form whether or not this rank has frozen the parameter."""
         if id(parameter) in self.embeddings:
             digests = row_digests(parameter)
             return Loose(digests.masked_fill(self._rows[id(parameter)], Loose.LEFT_OUT) if id(parameter) in self._rows else digests)
-        if parameter.requires_grad:
-            return parameter
-        return Loose(torch.tensor([Loose.LEFT_OUT if id(parameter) in self._frozen else digest(parameter)], device="cpu"))
+        is_left_out = id(parameter) in self._frozen and not parameter.requires_grad
+        return Loose(torch.tensor([Loose.LEFT_OUT if is_left_out else digest(parameter)], device="cpu"), parameter.requires_grad)
 
 
 def renormed_in(model: torch.nn.Module) -> dict[int, torch.nn.Module]:

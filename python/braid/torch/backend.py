@@ -85,6 +85,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._group_store = GroupStore(layout.mailbox, layout.cards[0].address, layout.name, timeout) if self.launched_apart else store
         self._checks_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
         self._coalescing = False  # a step is open for the sake of _coalescing_manager
+        self.has_unused_parameters = False  # a DDP model on it may have
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
         self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
@@ -114,7 +115,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         # Other threads' calls must launch nothing beside the trainer's.
         store = None if purpose else dist.PrefixStore(f"{self.layout.name}/{job.site}/native", self._store)
         sync = Sync(job, Site(job, new_group, store), self._script)
-        sync.is_partial = self._is_partial
+        sync.is_partial, sync.has_model = self._is_partial, False
         return sync
 
     def reserve_for_this_thread(self) -> None:
@@ -125,6 +126,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         """
         self._trainer = caller()
         self.sync.claim()
+        self.sync.has_model = True
 
     def keep_next_all_reduce(self, keeper: list[Work]) -> None:
         """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
@@ -193,18 +195,22 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
     def allreduce(self, tensors: Any, opts: Options) -> Work:
         unit = None if opts.is_async else _compat.fsdp.calling_fsdp()
         if unit and not self.sync.no_retry:
-            self.sync.no_retry = _UNADAPTED
+            self.sync.no_retry, self.sync.has_model = _UNADAPTED, True
             warnings.warn(_UNADAPTED, stacklevel=3)
         tensor = _only(tensors)
         parts = [self._calls.all_reduce(views, opts.reduction) for views in _collectives.parts(tensor, self.sync.site.sending.shards)]
         is_bucket = tensor.is_floating_point() and _compat.stack.is_ddps_bucket()
         parts = [replace(part, spoils=True) for part in parts] if is_bucket else parts
-        work = self._start(opts, *parts, outputs=[tensor], in_order=is_bucket or not (opts.is_async or in_backward()))
+        work = self._start(opts, *parts, outputs=[tensor], in_order=(is_bucket and self._are_buckets_in_order()) or not (opts.is_async or in_backward()))
         if self._keepers:
             self._keepers.pop().append(work)
         if unit:
             self._unadapted.note_sum(unit, work.operation.attempt)
         return work
+
+    def _are_buckets_in_order(self) -> bool:
+        """Ranks that leave different parameters unused fill a bucket at different points among their calls on other groups."""
+        return not self.has_unused_parameters or _compat.groups.count() == 1
 
     @overloaded("op")
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Options) -> Work:
@@ -241,6 +247,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if group is None or _compat.fsdp.is_taken_over(group):
             return
         if root := _compat.fsdp.calling_fsdp_root():
+            self.sync.has_model = True
             ShardedAcrossSites(root, self.sync)
 
     @overloaded()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -33,6 +34,23 @@ def in_autograd_node() -> bool:
 def after_backward(callback: Callable[[], None]) -> None:
     """Run the callback as the pass ends, after those that are queued already."""
     torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+@functools.cache
+def when_backward_raises(callback: Callable[[], None]) -> None:
+    """Call it while any outermost backward pass's exception is being handled. Autograd then drops those of after_backward()."""
+    run = torch.autograd._engine_run_backward
+
+    @functools.wraps(run)
+    def running(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return run(*args, **kwargs)
+        except Exception:
+            if not in_backward():
+                callback()
+            raise
+
+    torch.autograd._engine_run_backward = running
 
 
 def after_node(callback: Callable[[], None]) -> None:

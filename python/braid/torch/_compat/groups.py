@@ -99,6 +99,11 @@ def name(group: dist.ProcessGroup, its_name: Any, description: str) -> None:
     group._set_group_desc(description)
 
 
+def count() -> int:
+    """How many groups this rank is in."""
+    return len(dist.distributed_c10d._world.pg_map)
+
+
 def native_groups() -> list[dist.ProcessGroup]:
     """This rank's groups whose calls Braid does not see, if they have other ranks."""
     return [group for group in list(dist.distributed_c10d._world.pg_map) if not isinstance(group, ProcessGroup) and group.size() > 1]

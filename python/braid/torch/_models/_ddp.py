@@ -236,6 +236,7 @@ class _Model(Recoverer):
         if not torch.is_grad_enabled():
             return
         ddp.process_group.reserve_for_this_thread()
+        ddp.process_group.has_unused_parameters |= ddp.find_unused_parameters
         self._in_iteration = True
         if self._may_restart:
             self._forget_unfinished_iteration(ddp)

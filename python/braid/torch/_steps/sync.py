@@ -80,6 +80,7 @@ class Sync:
         is_partial: Whether some of the world's ranks are not in the job.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
+        has_model: If False, no model's gradients are reduced here, and a call inside a backward pass is like any other.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
             and what it gives after_backward() runs once the step has ended.
         recoverers: They mend what a failure leaves half done outside the step's tensors.
@@ -93,7 +94,7 @@ class Sync:
         self.waited = 0.0
         self.no_retry = ""
         self.is_subgroup = self.is_partial = False
-        self.follows_backward = True
+        self.follows_backward = self.has_model = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self.model_numbers = itertools.count()
@@ -112,6 +113,7 @@ class Sync:
         self._forward_has_calls = False
         self._of_forward = False  # the open attempt was begun there, and no backward pass has joined it
         self._doubted: Attempt | None = None
+        self._withheld: Attempt | None = None  # the last whose call has returned inside a backward pass without its result
         # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
         self._passes: dict[int, Callable[[], object]] = {}
         self._setback = Setback()  # the recoverers have yet to hear of it
@@ -124,6 +126,7 @@ class Sync:
         self._kept: list[Work] | None = None  # see take_once()
         self._replayed: list[Work] = []
         _futures.follow_collections()
+        _compat.autograd.when_backward_raises(_raise_withheld)
         _syncs.add(self)
         self._script.groups.add(self)
         atexit.register(self._exit)
@@ -169,8 +172,8 @@ class Sync:
             launches.want_what_is_touched(collectives)
             self._wait_until(lambda: not (launches.are_wanted() or launches.are_proposed()))
         if not (in_order and launches is not None and self._may_launch(collectives)):
-            return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), position), outputs)
-        work = self._start(collectives, outputs, ready, self._watch_backward(), position, launches)
+            return self._in_turn(lambda: self._start(collectives, outputs, ready, self._joins_pass(), position), outputs)
+        work = self._start(collectives, outputs, ready, self._joins_pass(), position, launches)
         self._wait_until(lambda: not (launches.are_proposed() or launches.are_wanted()))
         return work
 
@@ -248,7 +251,7 @@ class Sync:
         """Whether a call made now would join a step, and not be one by itself."""
         queued = [] if in_callback() else [opens for opens in list(self._turns) if opens is not None]
         is_open = queued[-1] if queued else self._open is not None and not self._of_forward
-        return is_open or self._in_forward is not None or in_backward()
+        return is_open or self._in_forward is not None or (in_backward() and (self.has_model or not self.follows_backward))
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -578,8 +581,9 @@ class Sync:
         failed = work.operation.attempt
         if in_backward() and not self.follows_backward:
             return
-        if failed.round != self._round or not self._watch_backward():  # or else the pass raises it
+        if failed.round != self._round or not self._joins_pass():  # or else the pass raises it
             self._report(failed)
+        self._withheld = failed
 
     def _report(self, failed: Attempt) -> NoReturn:
         """Raise an attempt's failure, once all that was started since has ended too."""
@@ -652,6 +656,10 @@ class Sync:
         if self._last.skipped:
             self._last.error = AbortedError("the step was not taken, as an earlier one was in doubt")
 
+    def _joins_pass(self) -> bool:
+        """Whether a call made now belongs to a backward pass, which is then watched."""
+        return (self.has_model or self._explicit) and self._watch_backward()
+
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
         current = backward_pass() if self.follows_backward else NO_PASS
@@ -674,7 +682,7 @@ class Sync:
             return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
-        if work.operation.attempt is not self._open or not in_autograd_node():
+        if (self.has_model and work.operation.attempt is not self._open) or not in_autograd_node():
             return None
         if not self._watch_backward():
             return None
@@ -773,6 +781,13 @@ def _end_pass() -> None:
             failures.append(failure)
     if failures:  # one that invites a retry must not hide one that forbids it
         after_backward(functools.partial(_raise, min(failures, key=lambda failure: isinstance(failure, StepError))))
+
+
+def _raise_withheld() -> None:
+    """A pass that has computed on without a call's result may raise anything. The step's failure is the cause."""
+    for sync in list(_syncs):
+        if sync._withheld is not None and sync._withheld.round == sync._round and sync._thread is caller():
+            sync._report(sync._withheld)
 
 
 def _raise(error: Exception) -> NoReturn:

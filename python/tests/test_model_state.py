@@ -99,3 +99,21 @@ def test_buffers_and_attributes_are_put_back(lab, tmp_path, kind):
 )
 def test_what_cannot_be_put_back_is_refused(lab, tmp_path, kind, change, words):
     assert failed(run(lab, tmp_path, train, kind=kind, change=change, fails_in=[1]), "JobLostError", words)
+
+
+def averaged_by_hand(clears):
+    model = network()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for _ in range(2):
+        braid.torch.iteration(0)
+        if clears:
+            optimizer.zero_grad(set_to_none=False)
+        model(batch(0)).sum().backward()
+        for weight in model.parameters():
+            dist.all_reduce(weight.grad)
+    optimizer.step()
+
+
+def test_gradients_that_are_averaged_by_hand_must_be_cleared_too(lab, tmp_path):
+    assert failed(run(lab, tmp_path, averaged_by_hand, clears=False), "BraidError", "zero_grad")
+    results(lab, tmp_path, averaged_by_hand, clears=True)

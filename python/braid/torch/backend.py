@@ -32,7 +32,7 @@ from ._data._options import Options, overloaded
 from ._data._site import Site, native_group, threads_group
 from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
-from ._models import _ddp, _start
+from ._models import _ddp, _start, _unwrapped
 from ._models._recovery import ShardedAcrossSites
 from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
@@ -94,6 +94,9 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
         self.sync.is_subgroup = isinstance(dist.group.WORLD, BraidProcessGroup)
+        self._unwrapped = _unwrapped.Unwrapped()
+        if not self.sync.is_subgroup:
+            self.sync.recoverers.add(self._unwrapped)
         self._unadapted = Unadapted(self.sync)
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places, self.sync.job.elastic)
@@ -473,6 +476,7 @@ _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.trainers.let_name_the_backend()
 _trainers.guard_all()
+_unwrapped.follow_new_optimizers()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
     _start.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

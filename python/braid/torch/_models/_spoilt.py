@@ -16,7 +16,7 @@ from .._data._staging import local as local
 
 Tensor = torch.Tensor
 
-_ADVICE = (
+ADVICE = (
     "the last try was not finished, and left gradients that are neither the old nor the new: "
     "call zero_grad(), after any iteration(), and do the whole iteration again, every accumulated pass included"
 )
@@ -59,7 +59,7 @@ class Spoilt:
             self._release_cleared()
             self._looked_in = backward_pass()
         if any(parameter in self._latest for parameter in watched):  # the others may be of a model that has been given up
-            raise BraidError(_ADVICE)
+            raise BraidError(ADVICE)
 
     def _before_adding(self, parameter: weakref.ref[Tensor], gradient: Tensor) -> None:
         self.look([parameter()])
@@ -75,7 +75,7 @@ class Spoilt:
             return
         held = [parameter for group in optimizer.param_groups for parameter in group["params"] if parameter in self._hooks]
         if not all(map(is_clear, held)):
-            raise BraidError(_ADVICE)
+            raise BraidError(ADVICE)
 
 
 spoilt = Spoilt()

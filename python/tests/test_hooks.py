@@ -46,6 +46,17 @@ def test_with_no_model_they_are_like_any_other(lab, tmp_path, script):
     check_like_gloo(lab, tmp_path, script)
 
 
+def never_waited_for():
+    weight = torch.ones(1, requires_grad=True)
+    weight.register_post_accumulate_grad_hook(lambda weight: dist.all_reduce(weight.grad, async_op=True) and None)
+    weight.sum().backward()
+    return weight.grad.item()
+
+
+def test_a_pass_waits_for_a_call_whose_handle_was_dropped(lab, tmp_path):
+    assert results(lab, tmp_path, never_waited_for) == [2, 2]
+
+
 def gathers_each_layer():
     """As ZeRO 3 does. Returns how many are still in memory as the pass ends."""
     x, layers, alive = torch.ones(1, requires_grad=True), [], []
@@ -100,7 +111,8 @@ def unused_beside_another_group():
         return output.sum() * layers.scale
 
     layers.forward, layers.scale = forward, torch.nn.Parameter(torch.ones(()))
-    DistributedDataParallel(layers, process_group=own, find_unused_parameters=True, bucket_cap_mb=1e-6)(batch(0)).backward()
+    model = DistributedDataParallel(layers, process_group=own, find_unused_parameters=True, bucket_cap_mb=1e-6)
+    model(batch(0)).backward()
     return shards(weight.grad for weight in layers.parameters())
 
 

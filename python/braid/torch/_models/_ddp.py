@@ -255,7 +255,7 @@ class _Model(Recoverer):
         """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
 
         Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
-        So must they forget the order of a pass that has failed, which some may never have begun.
+        So must they forget the order of a pass that has failed, which some may never have begun, and some have left half way.
         """
         forget = not ddp.require_backward_grad_sync
         cleared = all(parameter.grad is None for _, parameter in self._parameters())
@@ -267,7 +267,7 @@ class _Model(Recoverer):
             self.buckets.forget_graph(ddp)
             forget = True
         else:
-            forget |= self.buckets.is_due and not self.buckets.has_order
+            forget |= not ddp.static_graph or (self.buckets.is_due and not self.buckets.has_order)
         if forget:
             self.buckets.forget(ddp)
             self._expects_gradients = False

@@ -172,10 +172,18 @@ class Sync:
             launches.want_what_is_touched(collectives)
             self._wait_until(lambda: not (launches.are_wanted() or launches.are_proposed()))
         if not (in_order and launches is not None and self._may_launch(collectives)):
-            return self._in_turn(lambda: self._start(collectives, outputs, ready, self._joins_pass(), position), outputs)
+            work = self._in_turn(lambda: self._start(collectives, outputs, ready, self._joins_pass(), position), outputs)
+            if in_backward() and self.follows_backward and not self._joins_pass():
+                after_backward(functools.partial(self._wait_if_dropped, weakref.ref(work), work.operation.attempt))
+            return work
         work = self._start(collectives, outputs, ready, self._joins_pass(), position, launches)
         self._wait_until(lambda: not (launches.are_proposed() or launches.are_wanted()))
         return work
+
+    def _wait_if_dropped(self, work: weakref.ref[Work], attempt: Attempt) -> None:
+        """A script that keeps no handle for a call of its backward pass can only be counting on the pass to wait."""
+        if work() is None and attempt.round == self._round:
+            self._work_of(attempt, []).wait()
 
     def _launches(self) -> Launches | None:
         """Those that this thread must make. A callback's makes none."""

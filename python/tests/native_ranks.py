@@ -12,7 +12,6 @@ import warnings
 from pathlib import Path
 from unittest import mock
 
-import pytest
 import torch
 import torch.distributed as dist
 from faults import abort, abort_at_call, at_vote, doubt, failing_try, forget_iterations, new_iteration

@@ -137,7 +137,8 @@ for seeds, way, who in itertools.product(SEEDS, WAYS, RIGHT | WRONG):
     assert is_refused(start(SEEDS[seeds], WAYS[way], (RIGHT | WRONG)[who])) == (who in WRONG), (seeds, way, who)
 
 for way, who in itertools.product(["torch.load, loading", "safetensors, by_hand", "dcp"], RIGHT | WRONG):
-    assert is_refused(start(SITE, WAYS[way], (RIGHT | WRONG)[who]).requires_grad_(False).append(nn.Linear(1, 1))) == (who in WRONG), (way, who)
+    frozen = start(SITE, WAYS[way], (RIGHT | WRONG)[who]).requires_grad_(False)
+    assert is_refused(frozen.append(nn.Linear(1, 1))) == (who in WRONG), (way, who)
 
 OTHER_READERS = [
     by_numpy,

@@ -13,7 +13,8 @@ CASES = {
 
 @pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
 def test_ddp(lab, tmp_path, cases):
-    run_ranks(lab, ["retry_loop_ranks.py", cases, tmp_path / "store"], SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
+    arguments = ["retry_loop_ranks.py", cases, tmp_path / "store"]
+    run_ranks(lab, arguments, SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
 
 
 @pytest.mark.parametrize("kind", ["ddp", "hsdp", "bare"])

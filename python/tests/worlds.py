@@ -1,4 +1,4 @@
-"""Fixed worlds whose script is a function at the top of a test's module, on Braid or on Gloo. Ranks are forked, as in sites.py."""
+"""Fixed worlds whose script is a function of a test's module, on Braid or on Gloo. Ranks are forked, as in sites.py."""
 
 import atexit
 import os

@@ -14,7 +14,7 @@ import zlib
 from contextlib import suppress
 from dataclasses import replace
 from datetime import timedelta
-from typing import Any, Callable, Sequence
+from typing import Any, Callable, Sequence, cast
 
 import torch
 import torch.distributed as dist
@@ -38,7 +38,7 @@ from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration
 from ._steps._tries import Script
-from ._steps._work import MessageWork, Work, in_seconds
+from ._steps._work import CoalescedWork, MessageWork, Work, in_seconds
 from ._steps.sync import Sync, end_forward_steps
 from ._store import GroupStore, serve
 
@@ -84,7 +84,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self.launched_apart = layout.launched_apart
         self._group_store = GroupStore(layout.mailbox, layout.cards[0].address, layout.name, timeout) if self.launched_apart else store
         self._checks_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
-        self._coalescing = False  # a step is open for the sake of _coalescing_manager
+        self._coalescing: dict[threading.Thread, CoalescedWork] = {}
         self.has_unused_parameters = False  # a DDP model on it may have
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
         self._keepers: list[list[Work]] = []
@@ -187,7 +187,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if timeout := in_seconds(opts.timeout):
             collectives = tuple(replace(collective, timeout=timeout) for collective in collectives)
         self.collectives += 1
-        return self._own_sync().start(*collectives, outputs=outputs, in_order=in_order)
+        return self._sync_for_collective().start(*collectives, outputs=outputs, in_order=in_order)
 
     def _check_for_nan(self, inputs: Sequence[Tensor]) -> None:
         """PyTorch's own check hooks only calls that pass through C++."""
@@ -225,7 +225,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded("root")
     def broadcast(self, tensors: Any, opts: Options) -> Work:
-        parts = self._calls.broadcast(_only(tensors), opts.root, alone=not self._own_sync().is_open())
+        parts = self._calls.broadcast(_only(tensors), opts.root, alone=not self._sync_for_collective().is_open())
         return self._start(opts, *parts, outputs=[_only(tensors)])
 
     @overloaded()
@@ -296,16 +296,25 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded()
     def barrier(self, opts: Options) -> Work:
-        return self._start(opts, _collectives.barrier(alone=not self._own_sync().is_open()))
+        return self._start(opts, _collectives.barrier(alone=not self._sync_for_collective().is_open()))
 
     def start_coalescing(self, device: torch.device) -> None:
-        self._coalescing = not self._own_sync().is_open()
-        if self._coalescing:
-            self._own_sync().begin()
+        self._coalescing[caller()] = CoalescedWork()
 
-    def end_coalescing(self, device: torch.device) -> Work:
-        # Results are written in the order of the calls, so a barrier's is the last.
-        return self._own_sync().commit(async_op=True) if self._coalescing else self.barrier()
+    def _sync_for_collective(self) -> Sync:
+        """Coalesced calls begin a step only at their first collective, since only some ranks may take part in messages."""
+        sync, coalesced = self._own_sync(), self._coalescing.get(caller())
+        if coalesced is not None and coalesced.has_begun_step is None:
+            coalesced.has_begun_step = not sync.is_open()
+            if coalesced.has_begun_step:
+                sync.begin()
+        return sync
+
+    def end_coalescing(self, device: torch.device) -> CoalescedWork:
+        coalesced = self._coalescing.pop(caller())
+        if coalesced.has_begun_step is not None:  # results are written in the order of the calls, so a barrier's is the last
+            coalesced.works.append(cast(Work, self._own_sync().commit(async_op=True)) if coalesced.has_begun_step else self.barrier())
+        return coalesced
 
     # Messages.
 
@@ -342,7 +351,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         def who_has_gone() -> str:
             return self.layout.missed([delivery.peer], self.sync.job)
 
-        return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        work = MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        if caller() in self._coalescing:
+            self._coalescing[caller()].works.append(work)
+        return work
 
     def _note_message(self, *kind: object) -> None:
         self.sync.check_call()
@@ -369,7 +381,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         seconds = self.sync.job.timeout if timeout is None else timeout.total_seconds()
         deadline = time.monotonic() + seconds
         missing = [str(peer) for peer in others if not self._reaches_barrier(peer, deadline)]
-        for work in [self.send(passed.fill_(not missing), peer, self._barrier_tag) for peer in others]:
+        verdicts = {str(peer): self.send(passed.fill_(not missing), peer, self._barrier_tag) for peer in others}
+        for work in [work for peer, work in verdicts.items() if peer not in missing]:  # which may be paused
             with suppress(BraidError):  # a rank that has gone needs no answer
                 work.wait()
         if missing and seconds <= 0:

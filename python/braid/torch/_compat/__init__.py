@@ -5,4 +5,7 @@ When a release breaks something, the repair is here. test_versions.py runs on bo
 
 from . import autograd, ddp, dynamo, fsdp, futures, groups, modules, stack, state_dicts, tensors, trainers, version
 
-__all__ = ["autograd", "ddp", "dynamo", "fsdp", "futures", "groups", "modules", "stack", "state_dicts", "tensors", "trainers", "version"]
+__all__ = [
+    "autograd", "ddp", "dynamo", "fsdp", "futures", "groups", "modules",
+    "stack", "state_dicts", "tensors", "trainers", "version",
+]

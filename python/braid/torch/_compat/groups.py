@@ -225,3 +225,8 @@ def allow_monitored_barriers() -> None:
 
 class Work(dist.Work):
     _source_rank = _alias("source_rank")
+
+    def synchronize(self) -> None:
+        self.wait()
+
+    block_current_stream = synchronize

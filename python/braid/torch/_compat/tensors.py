@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
@@ -13,7 +13,7 @@ from ..._threads import T
 
 
 def _unwrapped(value: Any) -> Any:
-    if type(value) in (list, tuple):
+    if isinstance(value, Sequence) and not isinstance(value, str):  # copied, since the caller may fill it again
         return list(map(_unwrapped, value))
     if isinstance(value, torch.Tensor) and torch._C._functorch.is_gradtrackingtensor(value):  # inside torch.func.grad()
         return _unwrapped(torch._C._functorch.get_unwrapped(value))

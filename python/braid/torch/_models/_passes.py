@@ -54,7 +54,9 @@ class Passes:
         missed: FSDP2's units whose held gradients a zero_grad() has missed, since the last pass that reduced any.
     """
 
-    def __init__(self, sync: Sync, teams: int, trained: Callable[[], list[Tensor]], reorderings: Sized = (), name: str = "") -> None:
+    def __init__(
+        self, sync: Sync, teams: int, trained: Callable[[], list[Tensor]], reorderings: Sized = (), name: str = ""
+    ) -> None:
         self._name = name
         self._sync, self._teams, self._trained, self._reorderings = sync, teams, trained, reorderings
         self._looked_in = _compat.autograd.NO_PASS

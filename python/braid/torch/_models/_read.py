@@ -98,7 +98,7 @@ def note_own(module: torch.nn.Module) -> None:
 
 
 def is_foreign(source: Any) -> bool:
-    """Whether what is about to be loaded may be a checkpoint, from whatever reader: it is no copy of this process's own weights."""
+    """Whether what is about to be loaded may be a checkpoint, from any reader: it is no copy of a model of this process."""
     if not has_values(source):
         return False
     if source.untyped_storage() in _storages or sample_of(source):
@@ -106,8 +106,8 @@ def is_foreign(source: Any) -> bool:
     if isinstance(source, torch.nn.Parameter) or source.untyped_storage() in _own_storages:
         return False
     (sample,) = _pick(source, [torch.float32])
-    alike = (each for module in list(modules) for each in own_parameters(module) if has_values(each) and each.shape == source.shape)
-    return not any(sample in _pick(each, _CASTS) for each in alike)
+    own = (each for module in list(modules) for each in own_parameters(module) if has_values(each))
+    return not any(each.shape == source.shape and sample in _pick(each, _CASTS) for each in own)
 
 
 def _is_mapped(address: int) -> bool:

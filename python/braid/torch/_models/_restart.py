@@ -1,4 +1,4 @@
-"""What a try has done to a model, when it is begun again: its buffers and attributes are put back, and its gradients must be cleared.
+"""When a try is begun again, a model's buffers and attributes are put back, and its gradients must be cleared.
 
 Nothing takes back a change of its weights, frozen or not, whoever made it.
 """
@@ -24,7 +24,7 @@ _IN_THE_TRY = (
     "change them after the try, or give what follows another name"
 )
 _LASTING = "an iteration cannot be begun again, as it has changed in a model what cannot be put back: {}; change that outside the try"
-_UNNAMED = f"the try that failed had no name, so its model cannot be put back as it was; {NEEDS_ITERATION}, the first included"
+_UNNAMED = f"the try that failed had no name, so its model cannot be put back; {NEEDS_ITERATION}, the first included"
 _IN_THE_PASS = "it cannot be tried again, as the weights have changed inside backward()"
 
 

@@ -1,4 +1,4 @@
-"""The gradients of a model that neither DDP nor FSDP2 wraps, as when a script averages them by hand. Only its optimizer shows them."""
+"""The gradients of a model that neither DDP nor FSDP2 wraps. Only its optimizer shows them."""
 
 from __future__ import annotations
 

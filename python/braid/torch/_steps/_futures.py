@@ -145,10 +145,12 @@ class Eventual(Future):
 
     ``result`` waits, and gives the value or raises. ``is_decided`` says that it would not wait. It is
     ``foreign`` if it waits for a future that is not Braid's, which the script may complete after any later call.
+    For each callback that is chained to it, directly or not, it adds to ``callbacks`` a way to wait for that.
     """
 
-    def __init__(self, is_decided: Callable[[], bool], result: Callable[[], Any], foreign: bool = False) -> None:
+    def __init__(self, is_decided: Callable[[], bool], result: Callable[[], Any], foreign: bool, callbacks: list[Callable[[], object]]) -> None:
         super().__init__()
+        self._callbacks = callbacks
         self.is_decided, self.foreign = is_decided, foreign
         self._result, self._completing, self._looks = result, threading.Lock(), 0
         _compat.futures.check_on_wait(self, result)
@@ -212,7 +214,7 @@ class Eventual(Future):
             changes.announce()
             chained.complete(outcome[0][0])
 
-        chained = Eventual(lambda: bool(outcome), result, self.foreign)
+        chained = Eventual(lambda: bool(outcome), result, self.foreign, self._callbacks)
         if self.foreign:
             later = as_callback(run, has_turn=False)
             super().add_done_callback(lambda unused: later())
@@ -221,6 +223,7 @@ class Eventual(Future):
             as_callback(functools.partial(run, Exception))()
         else:
             callbacks.append(as_callback(run))
+            self._callbacks.append(functools.partial(changes.wait, chained.is_decided))
         return chained
 
 
@@ -309,7 +312,7 @@ def _collected(futures: Sequence[Future], theirs: Future) -> Future:
         theirs.add_done_callback(lambda done: ours.set_result(futures))
     elif eventual:
         foreign = any(future.foreign if isinstance(future, Eventual) else not is_done(future) for future in futures)
-        ours = Eventual(lambda: all(f.is_decided() if isinstance(f, Eventual) else is_done(f) for f in futures), result, foreign)
+        ours = Eventual(lambda: all(f.is_decided() if isinstance(f, Eventual) else is_done(f) for f in futures), result, foreign, [])
         theirs.add_done_callback(lambda done: ours.complete(futures))
     else:
         return theirs

@@ -9,7 +9,7 @@ import torch
 
 from ..._mail import Delivery, Mailbox
 from .. import _compat
-from ._futures import Eventual, Future, completed
+from ._futures import Eventual, Future, completed, in_callback
 from ._pipeline import Operation
 
 Tensor = torch.Tensor
@@ -40,6 +40,7 @@ class Work(_compat.groups.Work):
         super().__init__()
         self.operation = operation
         self.outputs = list(outputs)
+        self.callbacks: list[Callable[[], object]] = []  # see Eventual
         self._sync = sync
         self._alone = alone  # it is a step by itself, and has no provisional result to show
         self._future: Future | None = None
@@ -50,9 +51,21 @@ class Work(_compat.groups.Work):
         self.operation = started.operation
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        """Wait until the outputs hold the result. The job's timeout aborts the step; this one does not."""
+        """Wait until the outputs hold the result, and, as on Gloo, its future's callbacks have run.
+
+        The job's timeout aborts the step; this one does not.
+        """
         self._sync._wait(self, in_seconds(timeout))
+        if self._future is not None and _compat.autograd.in_backward() and self.is_success():
+            self._future.done()  # which runs them
+        for wait_for_callback in [] if in_callback() else self.callbacks:
+            wait_for_callback()
         return True
+
+    def bare_result(self) -> list[Tensor]:
+        """Whether or not any callback has run."""
+        self._sync._wait(self, None)
+        return self.outputs
 
     def is_completed(self) -> bool:
         """Whether the outputs hold the result. A failure is raised, since True would pass for one."""
@@ -88,11 +101,6 @@ class Work(_compat.groups.Work):
         self.wait()
         return self.outputs
 
-    def synchronize(self) -> None:
-        self.wait()
-
-    block_current_stream = synchronize
-
 
 @_compat.dynamo.untraced
 class MessageWork(_compat.groups.Work):
@@ -126,3 +134,29 @@ class MessageWork(_compat.groups.Work):
     def source_rank(self) -> int:
         self.wait()
         return self._delivery.peer
+
+
+@_compat.dynamo.untraced
+class CoalescedWork(_compat.groups.Work):
+    """All that was started inside PyTorch's _coalescing_manager: a step of collectives, and messages, which are in no step.
+
+    Attributes:
+        has_begun_step: None until its first collective, which may find a step open already.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.works: list[Work | MessageWork] = []
+        self.has_begun_step: bool | None = None
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        return all(work.wait(timeout) for work in self.works)
+
+    def is_completed(self) -> bool:
+        return all(work.is_completed() for work in self.works)
+
+    def is_success(self) -> bool:
+        return all(work.is_success() for work in self.works)
+
+    def get_future(self) -> Future:
+        return torch.futures.collect_all([work.get_future() for work in self.works])

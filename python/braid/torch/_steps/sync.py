@@ -682,7 +682,7 @@ class Sync:
     def _future_of(self, work: Work) -> Future | None:
         """A future that will be completed later, or None if the caller must wait now."""
         if not in_backward() and self.follows_backward and not self._futures_wait:
-            future = Eventual(work.is_decided, work.result)
+            future = Eventual(work.is_decided, work.bare_result, False, work.callbacks)
             if not future.done():  # which raises here, as C++ takes a future's Python exception for a value
                 self._watch()
                 self._completer = self._completer or Worker("braid-futures")

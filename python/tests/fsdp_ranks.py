@@ -5,6 +5,7 @@ The oracle is the same model in one process, on all the ranks' batches.
 
 import contextlib
 import copy
+import itertools
 import sys
 import warnings
 from datetime import timedelta
@@ -54,9 +55,13 @@ def sharded(mesh, **options):
     return fully_shard(model, mesh=mesh, **options)
 
 
-def backward(model, seed, ranks=(RANK,)):
+def loss(model, seed, ranks=(RANK,)):
     inputs = torch.randn(WORLD, 8, 5, generator=torch.Generator().manual_seed(seed)).to(DEVICE)
-    model(inputs[list(ranks)]).float().square().mean().backward()
+    return model(inputs[list(ranks)]).float().square().mean()
+
+
+def backward(model, seed, ranks=(RANK,)):
+    loss(model, seed, ranks).backward()
 
 
 def own_shards(tensor, whole):
@@ -131,6 +136,30 @@ def hsdp():
     if DEVICE == "cuda":
         model = sharded(mesh, offload_policy=CPUOffloadPolicy())
         accumulates_and_retries(model, braid.torch.hsdp(model))
+
+
+def penalties():
+    """Autograd adds to the gradients before their sums set off, or while they travel. The last pass is then taken back."""
+    init()
+    mesh = new_mesh()
+    for options in [{}, *[{"offload_policy": CPUOffloadPolicy()}] * (DEVICE == "cuda")]:
+        model = sharded(mesh, **options)
+        sync, weights = braid.torch.hsdp(model), list(model.parameters())
+        for is_early, holds in itertools.product((True, False), repeat=2):
+            sync.iteration((len(options), is_early, holds))
+            model.zero_grad()
+            for seed in range(3):
+                model.set_requires_gradient_sync(seed > 0 or not holds)
+                terms = [lambda: sum(weight.to_local().sum() for weight in weights).to(DEVICE), lambda seed=seed: loss(model, seed)]
+                sum(term() for term in terms[:: 1 if is_early else -1]).backward()
+            with contextlib.suppress(braid.AbortedError):  # another rank may abort before this one's pass has ended
+                sync.begin()
+                backward(model, 3)
+                sync.abort("no")
+            for weight in weights:
+                weight.grad.sub_(3)
+            check(model, range(3))
+    sync.iteration("end")
 
 
 def overlap():

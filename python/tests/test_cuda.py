@@ -31,6 +31,11 @@ def test_ddp_and_fsdp(lab, tmp_path, in_site):
 
 
 @pytest.mark.parametrize("in_site", IN_SITE)
+def test_penalties(lab, tmp_path, in_site):
+    run_ranks(lab, ["fsdp_ranks.py", "penalties", "cuda", 2, tmp_path / "store"], seats(2), env=IN_SITE[in_site])
+
+
+@pytest.mark.parametrize("in_site", IN_SITE)
 def test_drawn_programs(lab, tmp_path, in_site):
     def env(rank):
         return {"PROGRAM_DEVICE": "cuda", **IN_SITE[in_site](rank)}

@@ -9,7 +9,7 @@ from conftest import UNEQUAL, run_ranks, seats
     [
         ("hsdp,overlap,checkpoints,without_the_adapter,misuse,saves_while_training,tensor_parallel_in_some_units,gloo_world", 2, seats(2)),
         ("hsdp,checkpoints_of_each_site", 2, {"east": [0, 0, 1, 1], "west": [1, 0], "north": [1, 1]}),
-        ("hsdp,ddp", 1, UNEQUAL),
+        ("hsdp,penalties,ddp", 1, UNEQUAL),
     ],
     ids=["equal", "two replicas at one site", "unequal"],
 )

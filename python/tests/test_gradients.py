@@ -1,5 +1,6 @@
 """Braid loses nothing that autograd adds to a gradient, and never adds one model's gradient to another's."""
 
+import contextlib
 import itertools
 
 import pytest
@@ -35,10 +36,11 @@ def aborted_by_hand():
     model = wrap(network(), "hsdp")
     model(batch(0)).sum().backward()
     before = shards(weight.grad for weight in model.parameters())
-    braid.torch.begin()
-    for i in 1, 2:
-        model(batch(i)).sum().backward()
-    braid.torch.abort("no")
+    with contextlib.suppress(braid.AbortedError):  # another rank may abort before this one's pass has ended
+        braid.torch.begin()
+        for i in 1, 2:
+            model(batch(i)).sum().backward()
+        braid.torch.abort("no")
     torch.testing.assert_close(shards(weight.grad for weight in model.parameters()), before)
 
 

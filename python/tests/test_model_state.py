@@ -12,6 +12,8 @@ from worlds import batch, results, run, shards, wrap
 
 import braid.torch
 
+RESTORABLE = "renews_a_cache", "fills_a_buffer_that_was_none", "resizes_a_buffer", "registers_a_buffer", "counts_in_attributes"
+
 
 class Stateful(torch.nn.Module):
     """Each method changes something in a forward pass, and returns what the loss is to be scaled by."""
@@ -83,8 +85,7 @@ def train(kind, change, fails_in):
 
 
 def all_that_can_be_put_back(kind):
-    changes = "renews_a_cache", "fills_a_buffer_that_was_none", "resizes_a_buffer", "registers_a_buffer", "counts_in_attributes"
-    torch.testing.assert_close(*({change: train(kind, change, fails_in) for change in changes} for fails_in in ([0, 2], [])))
+    torch.testing.assert_close(*({change: train(kind, change, fails_in) for change in RESTORABLE} for fails_in in ([0, 2], [])))
 
 
 @pytest.mark.parametrize("kind", ["ddp", "hsdp"])

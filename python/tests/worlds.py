@@ -1,6 +1,7 @@
 """Fixed worlds whose script is a function of a test's module, on Braid or on Gloo. Ranks are forked, as in sites.py."""
 
 import atexit
+import functools
 import os
 import sys
 import traceback
@@ -72,15 +73,19 @@ def batch(number):
     return torch.randn(6, 8, generator=torch.Generator().manual_seed(1000 * number + dist.get_rank()))
 
 
+@functools.cache
+def _mesh(is_flat):
+    size = dist.get_world_size()
+    shape = {"shards": size} if is_flat else {"sites": 2, "shards": size // 2}
+    return init_device_mesh("cpu", tuple(shape.values()), mesh_dim_names=tuple(shape))
+
+
 def wrap(model, kind):
     """As "ddp", or on two sites as "hsdp", the same "without hsdp()", or "sharded" across them. Each Linear is a unit."""
     if kind == "ddp":
         return DistributedDataParallel(model)
-    size = dist.get_world_size()
-    shape = {"shards": size} if kind == "sharded" else {"sites": 2, "shards": size // 2}
-    mesh = init_device_mesh("cpu", tuple(shape.values()), mesh_dim_names=tuple(shape))
     for unit in [*(module for module in model.modules() if isinstance(module, torch.nn.Linear)), model]:
-        fully_shard(unit, mesh=mesh)
+        fully_shard(unit, mesh=_mesh(kind == "sharded"))
     if kind == "hsdp" and on_braid():
         braid.torch.hsdp(model)
     return model

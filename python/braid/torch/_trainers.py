@@ -78,7 +78,7 @@ def _compare_ddp(model: torch.nn.Module) -> None:
 
 
 def _note_first_weights(model: torch.nn.Module) -> None:
-    """A forward pass may write to frozen parameters and to some embeddings, so those are compared as they were before the first."""
+    """A forward pass may write to frozen parameters and to some embeddings, so those are compared as they first were."""
     if _is_guarded(dist.group.WORLD) and model not in _first_digests:
         renormed, named = renormed_in(model), _plain_parameters(model)
         _first_digests[model] = {name: digest(each) for name, each in named if not each.requires_grad or id(each) in renormed}

@@ -241,15 +241,11 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded()
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
-        self._follow_fsdp()
         return self._start(opts, self._calls.all_gather_single(output, tensor))
 
-    def _follow_fsdp(self) -> None:
+    def _follow_fsdp(self, unit: Any) -> None:
         """FSDP2 needs no adapter to shard across the sites, but would not survive a failure without one."""
-        group = _compat.fsdp.calling_fsdp()
-        if group is None or _compat.fsdp.is_taken_over(group):
-            return
-        if root := _compat.fsdp.calling_fsdp_root():
+        if not _compat.fsdp.is_taken_over(unit) and (root := _compat.fsdp.calling_fsdp_root()):
             self.sync.has_model = True
             ShardedAcrossSites(root, self.sync)
 
@@ -412,6 +408,11 @@ def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
     return _group_of(store, layout, timeout, owns_mailbox=not borrows)
 
 
+def _prepare_unit(unit: Any, shards: Any) -> None:
+    if isinstance(shards, BraidProcessGroup):
+        shards._follow_fsdp(unit)
+
+
 def _spans_sites(ranks: list[int] | None) -> bool:
     cards = dist.group.WORLD.layout.cards  # type: ignore[union-attr]
     return ranks is None or len({cards[rank].site for rank in ranks if 0 <= rank < len(cards)}) > 1
@@ -488,6 +489,7 @@ def settle(group: Any = None) -> int:
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.trainers.let_name_the_backend()
+_compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()
 _unwrapped.follow_new_optimizers()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group

@@ -9,8 +9,9 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from .groups import Work, native_groups
+from .groups import Work, native_groups, wrap
 from .stack import callers
+from .trainers import WhenImported
 
 
 def calling_fsdp() -> Any:
@@ -33,6 +34,16 @@ def _calling(class_name: str) -> Any:
             if any(cls.__name__ == class_name for cls in type(caller).__mro__):
                 return caller
     return None
+
+
+def before_first_passes(prepare: Callable[[Any, Any], None]) -> None:
+    """Call it with each group of parameters, and the process group of its shards, as its root's first forward pass begins."""
+
+    def initialize(theirs: Callable[[Any], None], group: Any) -> None:
+        theirs(group)
+        prepare(group, getattr(group.mesh_info, "shard_process_group", None))
+
+    WhenImported("torch.distributed.fsdp._fully_shard._fsdp_param_group", lambda module: wrap(module.FSDPParamGroup, "lazy_init", initialize))
 
 
 def named_shards(group: Any) -> list[tuple[str, Any]]:

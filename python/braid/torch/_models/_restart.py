@@ -23,7 +23,7 @@ _IN_THE_TRY = (
     "an iteration cannot be begun again once a model's weights have changed in it, even frozen ones; "
     "change them after the try, or give what follows another name"
 )
-_LASTING = "an iteration cannot be begun again, as it has changed in a model what cannot be put back: {}; change that outside the try"
+_LASTING = "an iteration cannot be begun again, as it has changed what cannot be put back: {}; change that outside the try"
 _UNNAMED = f"the try that failed had no name, so its model cannot be put back; {NEEDS_ITERATION}, the first included"
 _IN_THE_PASS = "it cannot be tried again, as the weights have changed inside backward()"
 

@@ -1,0 +1,86 @@
+"""Drawn scripts give Gloo's weights and buffers, whether or not their steps abort.
+
+They have penalties, frozen and moved weights, buffers that appear or grow, several models, calls in hooks and recomputed layers.
+"""
+
+import contextlib
+import random
+
+import torch
+import torch.distributed as dist
+from conftest import PATIENT
+from faults import abort, abort_at_call, at_vote
+from test_model_state import RESTORABLE, Stateful
+from torch.utils.checkpoint import checkpoint
+from worlds import PAIR, TWO_BY_TWO, batch, check_like_gloo, on_braid, shards, wrap
+
+import braid.torch
+
+
+def average(tensor):
+    dist.all_reduce(tensor := tensor.clone())
+    return tensor / dist.get_world_size()
+
+
+class Model:
+    def __init__(self, draw, kind):
+        self.kind, self.module = kind, Stateful(draw.choice(RESTORABLE))
+        first, middle, _ = self.module.layers
+        first.bias.requires_grad = draw.random() < 0.7
+        if (reentrant := draw.choice([None, None, False, True])) is not None:
+            middle.forward = lambda x: checkpoint(lambda x: (x + average(x.detach())).tanh(), x, use_reentrant=reentrant)
+        if draw.random() < 0.3:
+            middle.register_forward_hook(lambda module, inputs, output: output.register_hook(average) and None)
+        self.wrapped = wrap(self.module, kind)
+        self.weights = [weight for weight in self.wrapped.parameters() if weight.requires_grad]
+
+    def holding(self, holds):
+        if self.kind == "ddp":
+            return self.wrapped.no_sync() if holds else contextlib.nullcontext()
+        self.wrapped.set_requires_gradient_sync(not holds)
+        return contextlib.nullcontext()
+
+    def penalty(self):
+        total = sum(weight.square().sum() for weight in self.weights) / 10
+        return total if self.kind == "ddp" else total.full_tensor()
+
+    def loss(self, number, penalty):
+        early = self.penalty() if penalty == "early" else 0
+        return early + self.wrapped(batch(number)) + (self.penalty() if penalty == "late" else 0)
+
+
+def train(seed):
+    draw = random.Random(seed)
+    kind = draw.choice(["ddp", "hsdp", "hsdp", "sharded"])
+    models = [Model(draw, kind) for _ in range(draw.choice([1, 1, 2]))]
+    optimizer = torch.optim.SGD([weight for model in models for weight in model.weights], 0.01, momentum=0.5)
+    passes, holds, to_none, fails = draw.randint(1, 3), *(draw.random() < 0.6 for _ in range(3))
+    for i in range(3):
+        penalties = draw.choices([None, "early", "late"], k=passes)
+        faults = [(draw.random() < 0.5, draw.randint(1, 5), draw.randrange(dist.get_world_size())) for _ in range(2 * fails)]
+        for is_at_call, nth, rank in [*faults, (True, 0, None)]:
+            here = on_braid() and rank == dist.get_rank()
+            with abort_at_call(nth, here) if is_at_call else at_vote(nth, abort, here), contextlib.suppress(braid.AbortedError):
+                braid.torch.iteration((seed, i))
+                optimizer.zero_grad(to_none)
+                for number, penalty in enumerate(penalties, 1):
+                    with contextlib.ExitStack() as stack:
+                        for model in models:
+                            stack.enter_context(model.holding(holds and number < passes))
+                        sum(model.loss(10 * i + number, penalty) for model in models).backward()
+                break
+        optimizer.step()
+        for model in models:
+            model.module.teacher.weight.detach().mul_(0.9)
+    return [shards(model.module.state_dict().values()) for model in models]
+
+
+def train_all(seeds):
+    return {seed: print("seed", seed, flush=True) or train(seed) for seed in seeds}
+
+
+def test_drawn_scripts_agree_with_gloo(lab, tmp_path, pytestconfig):
+    first, count = pytestconfig.option.first, pytestconfig.option.loops
+    for parity, layout in enumerate([PAIR, TWO_BY_TWO]):
+        seeds = [seed for seed in range(first, first + count) if seed % 2 == parity]
+        check_like_gloo(lab, tmp_path, train_all, layout, patience=PATIENT + 10 * count, seeds=seeds)

@@ -118,3 +118,13 @@ def unused_beside_another_group():
 
 def test_a_bucket_does_not_wait_for_a_neighbour_that_uses_other_parameters(lab, tmp_path):
     check_like_gloo(lab, tmp_path, unused_beside_another_group, TWO_BY_TWO)
+
+
+def beside_a_model():
+    DistributedDataParallel(network())
+    return in_a_hook_or_afterwards()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: calls-in-hooks-join-the-pass")
+def test_a_call_beside_a_model_may_be_in_a_hook_or_afterwards(lab, tmp_path):
+    results(lab, tmp_path, beside_a_model)

@@ -4,7 +4,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
-from worlds import check_like_gloo, results
+from worlds import TWO_BY_TWO, check_like_gloo, results
 
 import braid.torch
 
@@ -59,3 +59,13 @@ def freed():
 
 def test_an_abort_passes_over_an_output_that_has_been_freed(lab, tmp_path):
     results(lab, tmp_path, freed)
+
+
+def cancelling():
+    return total(torch.tensor(40_000 if dist.get_rank() < 2 else -40_000, dtype=torch.float16)).item()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: sum-overflows-in-a-site")
+def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path):
+    if results(lab, tmp_path, cancelling, TWO_BY_TWO) != [0] * 4:
+        pytest.fail("it has overflowed")

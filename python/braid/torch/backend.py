@@ -472,6 +472,7 @@ def abort(reason: str, group: Any = None) -> None:
 def iteration(n: Iteration) -> None:
     """Say which iteration this rank begins. Call it at every rank, at the start of every try, before zero_grad().
 
+    No other call may follow a failure.
     ``n`` is an integer, a string or a tuple of them. Ranks that are at different points commit nothing, and lose the job.
     The same ``n`` again ends the last try, in all this thread's groups: other ranks get AbortedError, and must begin again too.
     """

@@ -70,7 +70,7 @@ class Sync:
     a DDP model before it; or else one collective, which queued ones may join. In the first two, results are provisional
     until the step's end. An abort puts back every tensor that the step wrote to.
 
-    Nothing inside a backward pass raises a step's failure, since neither DDP nor FSDP2 can be resumed. The
+    Nothing inside a backward pass raises its step's failure, since neither DDP nor FSDP2 can be resumed. The
     pass runs to its end on whatever its tensors hold, and the outermost one raises as its last act.
 
     Attributes:

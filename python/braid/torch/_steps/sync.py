@@ -648,6 +648,7 @@ class Sync:
         if self._counts_steps and not self.job.rejoin:  # a rank that has joined again finds its place by Job.commits
             position.has_failed = (self._position or position).has_failed = True
         self._unreported.clear()
+        self._withheld = None
         self._round += 1
 
     @uninterrupted
@@ -794,7 +795,7 @@ def _end_pass() -> None:
 def _raise_withheld() -> None:
     """A pass that has computed on without a call's result may raise anything. The step's failure is the cause."""
     for sync in list(_syncs):
-        if sync._withheld is not None and sync._withheld.round == sync._round and sync._thread is caller():
+        if sync._withheld is not None and sync._thread is caller():
             sync._report(sync._withheld)
 
 

@@ -552,6 +552,7 @@ def a_neighbour_that_stops_early_is_no_mismatch():
         return connection._unanswered.setdefault(number, Request())
 
     for _ in range(2):
+        new_iteration()
         braid.torch.begin()
         if LAST:
             with mock.patch.object(Connection, "send", slowly):

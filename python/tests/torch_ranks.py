@@ -277,6 +277,7 @@ def messages_and_misuse():
     with pytest.raises(braid.BraidError, match="size the outputs|aborted"):
         dist.all_to_all_single(outputs, mine(WORLD), [1] * (WORLD - 1) + [1 + LAST])
     assert not outputs.any()
+    new_iteration()
     with pytest.raises(TypeError, match="take the sum"):
         dist.all_reduce(mine(1, dtype=torch.bool), dist.ReduceOp.AVG)
 

@@ -102,6 +102,24 @@ def test_what_cannot_be_put_back_is_refused(lab, tmp_path, kind, change, words):
     assert failed(run(lab, tmp_path, train, kind=kind, change=change, fails_in=[1]), "JobLostError", words)
 
 
+def beside_what_is_wrapped(kind):
+    model = Stateful("moves_frozen_weights")
+    if kind == "ddp":
+        model._ddp_params_and_buffers_to_ignore = ["teacher.weight"]
+        model = wrap(model, kind)
+    else:
+        wrap(model.layers, "without hsdp()")
+        braid.torch.hsdp(model)
+    for _ in range(2):
+        braid.torch.iteration(0)
+        model(batch(0)).backward()
+
+
+@pytest.mark.parametrize("kind", ["ddp", "hsdp"])
+def test_weights_that_the_wrapper_ignores_count_too(lab, tmp_path, kind):
+    assert failed(run(lab, tmp_path, beside_what_is_wrapped, kind=kind), "JobLostError", "even frozen")
+
+
 def averaged_by_hand(clears):
     model = network()
     optimizer = torch.optim.SGD(model.parameters(), 0.1)

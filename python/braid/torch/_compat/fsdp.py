@@ -58,8 +58,9 @@ def is_taken_over(group: Any) -> bool:
 class Unit:
     """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
 
-    def __init__(self, group: Any, state: Any) -> None:
+    def __init__(self, group: Any, state: Any, model: torch.nn.Module) -> None:
         self._group, self._state = group, state
+        self.model = model  # that it was found in
         self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
         self.modules = state._modules
         self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
@@ -79,7 +80,7 @@ class Unit:
                 own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
                 groups.update({id(group): (group, state) for group in own if group is not None})
                 bare += [] if any(group is not None for group in own) else [module]
-        units = [cls(*pair) for pair in groups.values()]
+        units = [cls(*pair, model) for pair in groups.values()]
         for module in bare:
             inner = set(module.modules())
             for unit in [unit for unit in units if unit.modules[0] in inner][:1] or units[:1]:

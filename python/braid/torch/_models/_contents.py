@@ -65,7 +65,7 @@ class Contents:
     def _save(self, value: Any) -> Iterable[Any]:
         """Returns what it holds."""
         if isinstance(value, Tensor):
-            if not (value.requires_grad or isinstance(value, torch.nn.Parameter)) and _has_memory(shard := local(value)):
+            if not isinstance(value, torch.nn.Parameter) and _has_memory(shard := local(value)):
                 self._undos.append(functools.partial(_put_back_tensor, shard, shard.data, shard.clone()))
         elif isinstance(value, np.ndarray):
             if value.flags.writeable and not isinstance(value, np.memmap):

@@ -190,7 +190,7 @@ class _Model(Recoverer):
         for name, parameter in self._parameters() if self._watch.compares else []:
             if name not in self._wrapping.trained or id(parameter) in self._written.embeddings:
                 self._first_digests[parameter] = digest(parameter)
-        self.restart = Restart(sync, [ddp.module], _weakly(self._kept_alike))
+        self.restart = Restart(sync, [ddp.module], _weakly(self._fixed_in_a_try))
         self._forecast = Forecast(sync.job, ddp.module.parameters())
         sync.recoverers.add(self)
 
@@ -307,8 +307,9 @@ class _Model(Recoverer):
         """Not the buffers, which each rank's forward pass changes in its own way."""
         return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
 
-    def _kept_alike(self) -> list[Tensor]:
-        return [parameter for _, parameter in self._parameters() if id(parameter) not in self._written.embeddings]
+    def _fixed_in_a_try(self) -> list[Tensor]:
+        """Those that DDP ignores too. An embedding's max_norm scales its rows alike in every try."""
+        return [parameter for parameter in self._module.parameters() if id(parameter) not in self._written.embeddings]
 
     def _reduced(self) -> list[Tensor]:
         return [p for name, p in self._parameters() if name in self._wrapping.trained and id(p) not in self._written.embeddings]

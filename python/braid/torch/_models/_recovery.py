@@ -103,6 +103,13 @@ def _lift_marks_for_optimizers() -> None:
     register_optimizer_step_pre_hook(_compat.dynamo.untraced_hook(lift))
 
 
+def _new_restart(units: Sequence[Unit], sync: Sync) -> Restart:
+    models = list({unit.model for unit in units})
+    managed = {id(parameter) for model in models for unit in Unit.all_of(model) for parameter in (*unit.parameters, *unit.whole_parameters)}
+    ignored = [parameter for model in models for parameter in model.parameters() if id(parameter) not in managed]
+    return Restart(sync, models, lambda: [*ignored, *(parameter for unit in units for parameter in unit.parameters)])
+
+
 class Recovery(Recoverer):
     """Lets a sharded model go on after a failure, or says why it cannot.
 
@@ -135,8 +142,7 @@ class Recovery(Recoverer):
             unit.before_backward(functools.partial(self._enter_backward, unit))
             for module in unit.entries:
                 module.register_forward_pre_hook(_compat.dynamo.untraced_hook(self._checker(unit)), prepend=True)
-        roots = [module for unit in units for module in unit.entries]  # with those hooks, or they would count as the try's
-        self._restart = None if sync.job.elastic else Restart(sync, roots, lambda: (parameter for unit in units for parameter in unit.parameters))
+        self._restart = None if sync.job.elastic else _new_restart(units, sync)  # after those hooks, or they would count as the try's
 
     def note(self, unit: Unit) -> None:
         """A backward pass is done with the unit."""

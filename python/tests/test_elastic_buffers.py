@@ -4,7 +4,8 @@
 
 import pytest
 import torch
-from sites import Trainer, alone, ddp, failed, network, sites  # noqa: F401
+from faults import abort_at_call
+from sites import Trainer, alone, ddp, failed, fsdp, network, sites  # noqa: F401
 from test_diloco import Learner
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.tensor import DTensor
@@ -90,3 +91,35 @@ def under_elastic(rank):
 def test_a_buffer_may_grow_after_the_state_has_been_shared(sites):
     sites.launch(under_elastic)
     assert sites.result() == alone(3)
+
+
+class Counting(torch.nn.Module):
+    def __init__(self, in_a_parameter):
+        super().__init__()
+        self.passes = torch.nn.Parameter(torch.zeros(1), requires_grad=False) if in_a_parameter else 0
+        self.register_buffer("unsaved", torch.zeros(1), persistent=False)
+
+    def forward(self, x):
+        self.passes += 1
+        self.unsaved += 1
+        return x
+
+
+def failing_once(rank, wrap, in_a_parameter):
+    trainer, attempts = Trainer(wrap(network().append(layer := Counting(in_a_parameter)))).join(3), 0
+    for attempt in trainer.elastic.attempts(3):
+        attempts += 1
+        with abort_at_call(1, rank.site == "north" and attempts == 2):
+            trainer.take(attempt)
+    return attempts, int(layer.passes), int(layer.unsaved)
+
+
+@pytest.mark.parametrize("wrap", [ddp, fsdp])
+def test_a_failed_attempt_leaves_no_trace_in_attributes_or_unsaved_buffers(sites, wrap):
+    sites.launch(failing_once, wrap=wrap, in_a_parameter=False)
+    assert sites.result() == (4, 3, 3)
+
+
+def test_an_attempt_that_has_changed_a_frozen_parameter_is_not_repeated(sites):
+    sites.launch(failing_once, wrap=ddp, in_a_parameter=True)
+    assert failed(sites.ends(), "BraidError", "a frozen parameter")

@@ -15,8 +15,10 @@ from .._compat.fsdp import Unit
 from .._data import _collectives
 from .._data._staging import raw
 from .._models import fsdp
+from .._models._contents import Contents
 from .._models._forecast import Forecast
 from .._models._guard import digest
+from .._models._snapshots import Weights
 from .._steps.sync import Sync
 
 Tensor = torch.Tensor
@@ -103,11 +105,7 @@ class Buffers:
         saved = module.state_dict(keep_vars=True).values()
         kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
         self._names = [name for name, buffer in module.named_buffers() if id(buffer) in kept]
-        self._before: list[Tensor] = []
         self._agreed: Tensor | None = None
-
-    def begin(self) -> None:
-        self._before = [tensor.detach().clone() for tensor in self._tensors()]
 
     def digests(self) -> list[int]:
         return [digest(tensor) for tensor in self._tensors()]
@@ -122,13 +120,6 @@ class Buffers:
     def apply(self) -> None:
         if self._agreed is not None:
             self._unpack(self._agreed)
-
-    def put_back(self) -> None:
-        for tensor, before in zip(self._tensors(), self._before):
-            if tensor.shape == before.shape and tensor.dtype == before.dtype:
-                tensor.data.copy_(before)
-            else:
-                tensor.data = before
 
     def _tensors(self) -> list[Tensor]:
         return [self._module.get_buffer(name) for name in self._names]  # a forward pass may have replaced them
@@ -168,6 +159,9 @@ class Replica:
         for parameter in in_ddp:
             parameter.register_hook(lambda gradient: self._refuse_old_gradients())
         self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
+        unsharded = [parameter for module in self._modules if not Unit.all_of(module) for parameter in module.parameters()]
+        self._parameters = [*unsharded, *(parameter for unit in units for parameter in unit.parameters)]
+        self._contents, self._frozen = Contents(), Weights()  # as the attempt began
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._gradients = [Gradients(ddp, sync) for ddp in wrappers]
         self._parts = [*self._gradients, *self._buffers]
@@ -184,8 +178,10 @@ class Replica:
 
     def begin(self) -> None:
         self._before_gradients = True
-        for part in self._parts:
-            part.begin()
+        for gradients in self._gradients:
+            gradients.begin()
+        self._contents = Contents(m for module in self._modules for m in module.modules() if not isinstance(m, DistributedDataParallel))
+        self._frozen = Weights(parameter for parameter in self._parameters if not parameter.requires_grad)
 
     def _refuse_old_gradients(self) -> None:
         """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
@@ -225,9 +221,12 @@ class Replica:
             part.apply()
         self._sent = False
 
+    def lasting_change(self) -> str:
+        """What the attempt has changed that cannot be put back, if anything."""
+        return "a frozen parameter" if self._frozen.differ() else self._contents.lasting_change()
+
     def put_back(self) -> None:
         """The step has failed: leave no trace of the iteration."""
         self._sent = False
-        for buffers in self._buffers:
-            buffers.put_back()
+        self._contents.put_back()
         self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)

@@ -36,6 +36,7 @@ class _Replica:
         buffers = Buffers(common.outgoing, sync, rank)
         self.send, self.apply = functools.partial(buffers.send, self.teams), buffers.apply
         self.begin = self.put_back = self.with_gradients = self.reset_gradients = lambda *unused: None
+        self.lasting_change = lambda: ""
         self.count_buffer_teams = lambda: common.teams
 
 

@@ -429,7 +429,7 @@ class Elastic:
             raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
         attempt.committed, attempt.members = job.commits == commits + 1 and not self._behind, job.members
         if not attempt.committed:
-            self._replica.put_back()
+            self._put_back()
             self._note_failure(error)
             # The others may be in the closing steps of an epoch that its script is past, or has not left.
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
@@ -449,11 +449,16 @@ class Elastic:
         if token == self._token:
             self._token = 0
 
+    def _put_back(self) -> None:
+        if not self._behind and (change := self._replica.lasting_change()):  # or else it is about to load a state
+            self._leave_if(f"a failed attempt has changed {change}, which cannot be put back: change that only `if attempt.committed`")
+        self._replica.put_back()
+
     def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
         """Make a failed attempt of a step that has committed while some site's script was in another epoch."""
         attempt.committed, attempt._commits = False, self._job.commits
         attempt._ends_the_epoch, self._behind = verdict is Verdict.FOLLOW, verdict is Verdict.MISSED
-        self._replica.put_back()
+        self._put_back()
         if verdict is Verdict.ASTRAY:
             self._leave_if(
                 f"it is in {spelt(self._epochs.call)} at iteration {self._iteration}, and that epoch or its state is not the members'. "

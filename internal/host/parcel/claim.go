@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -21,6 +22,9 @@ import (
 const LockPatience = 5 * time.Second
 
 // claim is the sole right to write a destination. Its disk is the folder that holds that, and is opened once.
+//
+// The lock may be deleted, or not reach other machines. So a claim works only in folders named by its id, and renames
+// another's to its own before it uses it. The other can then change nothing more, and fails.
 type claim struct {
 	disk
 	offered disk
@@ -28,6 +32,7 @@ type claim struct {
 	name    string // the last part of that
 	partial string
 	lock    *os.File
+	id      uint64 // drawn at random, for the names of its own folders
 }
 
 // hidden returns the name of something that Braid keeps for another name.
@@ -35,7 +40,7 @@ func hidden(prefix, name string) string { return fmt.Sprintf("%s%016x", prefix, 
 
 // newClaim locks a destination, and undoes any merge into it that was cut short.
 func newClaim(ctx context.Context, offered disk, to string) (*claim, error) {
-	c := &claim{disk: disk{watch: offered.watch}, offered: offered, to: to, name: path.Base(to), partial: hidden(partialPrefix, path.Base(to))}
+	c := &claim{disk: disk{watch: offered.watch}, offered: offered, id: rand.Uint64(), to: to, name: path.Base(to), partial: hidden(partialPrefix, path.Base(to))}
 	for began := time.Now(); ; time.Sleep(30 * time.Millisecond) {
 		err := c.inTurn(ctx, func() error {
 			if err := c.watch.Do(c.tryLock); err != nil {
@@ -51,11 +56,15 @@ func newClaim(ctx context.Context, offered disk, to string) (*claim, error) {
 		switch {
 		case (taken || errors.Is(err, fs.ErrNotExist)) && time.Since(began) < LockPatience: // its last holder may just have removed the folder
 		case taken:
-			return nil, fmt.Errorf("another copy is writing %s; of hosts that share a file system, name only one", to)
+			return nil, c.errTaken()
 		default:
 			return nil, err
 		}
 	}
+}
+
+func (c *claim) errTaken() error {
+	return fmt.Errorf("another copy is writing %s; of hosts that share a file system, name only one", c.to)
 }
 
 func (c *claim) tryLock() (err error) {

@@ -259,3 +259,27 @@ func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *tes
 		b.judge(outcome)
 	})
 }
+
+// On some network file systems a lock does not reach other machines, which then take a merge for one that was cut short.
+func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		backups := func() int {
+			return len(must(filepath.Glob(b.target + "/.braid-merging-*/*/replaced/*")))
+		}
+		outcome := b.commit(func() error {
+			if int(count.Add(1)) == at {
+				before := backups()
+				stall := &Watch{fault: func() error { // it gets as far as putting one file back
+					if backups() < before {
+						return context.Canceled
+					}
+					return nil
+				}}
+				other := claim{disk: disk{b.root, stall}, offered: disk{b.root, stall}, to: "run", name: "run"}
+				other.newMerge().recover()
+			}
+			return nil
+		})
+		b.judge(outcome)
+	})
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path"
 	"strings"
@@ -21,8 +20,8 @@ import (
 // A copy is built in a hidden folder beside its destination, which its writer keeps locked:
 //
 //	.braid-partial-HASH/lock
-//	.braid-partial-HASH/try-STAMP-RANDOM/data      the file or folder, to be renamed
-//	.braid-partial-HASH/try-STAMP-RANDOM/pieces    8 bytes of each piece's hash, once it has been written
+//	.braid-partial-HASH/try-STAMP-ID/data      the file or folder, to be renamed
+//	.braid-partial-HASH/try-STAMP-ID/pieces    8 bytes of each piece's hash, once it has been written
 //
 // Neither is synced until the end. A later try with the same stamp renames the folder, so that the earlier can no longer
 // reach it, and keeps the pieces that still have their hashes. Any other try is thrown away.
@@ -62,7 +61,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 		return nil, err
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
-	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, rand.Uint64()))
+	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
 	_, err = l.plan()
 	if err == nil {
 		err = l.prepare(ctx, alike)

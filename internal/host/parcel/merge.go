@@ -21,9 +21,9 @@ import (
 // put back. It stays the same folder, for programs that are in it and mounts that are of it. Where the file system allows,
 // a stand-in with the old files has its name meanwhile (standin.go). Beside the destination:
 //
-//	.braid-merging-HASH/record        what is needed to undo the merge; synced before anything moves
-//	.braid-merging-HASH/folder        the folder, or before and after that its stand-in
-//	.braid-merging-HASH/replaced/N    the file that move N replaces
+//	.braid-merging-HASH/ID/record        what is needed to undo the merge; synced before anything moves
+//	.braid-merging-HASH/ID/folder        the folder, or before and after that its stand-in
+//	.braid-merging-HASH/ID/replaced/N    the file that move N replaces
 //
 // At the top of the offered folder, .braid-merging-HASH.path names the destination, for Recover.
 const mergingPrefix, pointerSuffix = ".braid-merging-", ".path"
@@ -37,12 +37,13 @@ type mergeRecord struct {
 type merge struct {
 	*claim
 	mergeRecord
-	work, record, aside, replaced, pointer string
+	top, work, record, aside, replaced, pointer string
 }
 
 func (c *claim) newMerge() *merge {
-	work := hidden(mergingPrefix, c.name)
-	return &merge{claim: c, work: work, record: work + "/record", aside: work + "/folder", replaced: work + "/replaced",
+	top := hidden(mergingPrefix, c.name)
+	work := fmt.Sprintf("%s/%016x", top, c.id)
+	return &merge{claim: c, top: top, work: work, record: work + "/record", aside: work + "/folder", replaced: work + "/replaced",
 		pointer: hidden(mergingPrefix, c.to) + pointerSuffix}
 }
 
@@ -60,12 +61,17 @@ func (m *merge) run(moves []move, staged string, check func(top string) error) e
 		err = m.putBack()
 	}
 	if err != nil {
-		return errors.Join(err, m.newMerge().recover())
+		return errors.Join(err, m.newMerge().abandon())
 	}
 	return m.clear()
 }
 
 func (m *merge) moveAside(standIn string) error {
+	if err := m.mkdir(m.top, 0o777); errors.Is(err, fs.ErrExist) {
+		return m.errTaken()
+	} else if err != nil {
+		return err
+	}
 	if err := cmp.Or(m.mkdir(m.work, 0o777), m.mkdir(m.replaced, 0o700)); err != nil {
 		return err
 	}
@@ -77,7 +83,7 @@ func (m *merge) moveAside(standIn string) error {
 	}
 	var record bytes.Buffer
 	_ = gob.NewEncoder(&record).Encode(m.mergeRecord) // plain data cannot fail. JSON would alter names that are not UTF-8
-	if err := cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(".")); err != nil {
+	if err := cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(m.top, ".")); err != nil {
 		return err
 	}
 	leave := m.rename
@@ -154,7 +160,7 @@ func (m *merge) clear() error {
 		err = m.drain(m.aside, m.name)
 	}
 	if err == nil {
-		err = m.removeAll(m.work)
+		err = cmp.Or(m.removeAll(m.work), m.remove(m.top))
 	}
 	if err == nil {
 		_ = m.offered.remove(m.pointer) // one that is left does no harm
@@ -162,9 +168,27 @@ func (m *merge) clear() error {
 	return err
 }
 
-// recover ends a merge that was cut short, if there is one. The folder is then as it was, unless it had been put back already.
+// recover takes over a merge that was cut short, if there is one, and abandons it.
 func (m *merge) recover() error {
+	earlier, err := m.list(m.top)
+	if err != nil {
+		return ifThere(err)
+	}
+	for _, id := range earlier {
+		if err := m.rename(path.Join(m.top, id), m.work); err != nil {
+			return err
+		}
+		if err := m.abandon(); err != nil {
+			return err
+		}
+	}
+	return m.remove(m.top)
+}
+
+// abandon ends this claim's merge, unless another has taken it over. The folder is then as it was, unless it had been put back already.
+func (m *merge) abandon() error {
 	if work, err := m.look(m.work); work == nil {
+		_ = m.remove(m.top) // if it is empty
 		return err
 	}
 	aside, err := m.look(m.aside)

@@ -283,3 +283,19 @@ func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
 		b.judge(outcome)
 	})
 }
+
+func TestAFileThatAnotherProgramReplacesDuringAMergeKeepsItsName(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		must(0, b.commit(func() error {
+			if int(count.Add(1)) == at {
+				must(0, os.MkdirAll(b.target+"/run", 0o700))
+				must(0, os.WriteFile(b.target+"/later", []byte("later"), 0o600))
+				must(0, os.Rename(b.target+"/later", b.target+"/run/log"))
+			}
+			return nil
+		}))
+		if got := string(must(os.ReadFile(b.target + "/run/log"))); int(count.Load()) >= at && got != "later" {
+			b.Errorf("it holds %q", got)
+		}
+	})
+}

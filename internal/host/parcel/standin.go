@@ -123,11 +123,18 @@ func (m *merge) drain(standIn, folder string) error {
 		case found.IsDir() && (wasLinked || (there != nil && there.IsDir())):
 			children, err := m.list(from)
 			for _, child := range children {
+				if named[within] {
+					named[path.Join(within, child)] = true
+				}
 				err = cmp.Or(err, visit(path.Join(within, child)))
 			}
 			return cmp.Or(err, m.remove(from))
 		case os.SameFile(found, there):
 			return m.remove(from)
+		case there != nil && !named[within] && m.StandIn == folderID{}: // the folder is still aside, so its own is the older
+			if err := m.rename(to, keptName(to)); err != nil {
+				return err
+			}
 		case there != nil && (named[within] || there.IsDir() || stamp(there) != linked):
 			to = keptName(to)
 		}

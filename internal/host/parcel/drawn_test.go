@@ -259,3 +259,43 @@ func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *tes
 		b.judge(outcome)
 	})
 }
+
+// On some network file systems a lock does not reach other machines, which then take a merge for one that was cut short.
+func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		backups := func() int {
+			return len(must(filepath.Glob(b.target + "/.braid-merging-*/*/replaced/*")))
+		}
+		outcome := b.commit(func() error {
+			if int(count.Add(1)) == at {
+				before := backups()
+				stall := &Watch{fault: func() error { // it gets as far as putting one file back
+					if backups() < before {
+						return context.Canceled
+					}
+					return nil
+				}}
+				other := claim{disk: disk{b.root, stall}, offered: disk{b.root, stall}, to: "run", name: "run"}
+				other.newMerge().recover()
+			}
+			return nil
+		})
+		b.judge(outcome)
+	})
+}
+
+func TestAFileThatAnotherProgramReplacesDuringAMergeKeepsItsName(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		must(0, b.commit(func() error {
+			if int(count.Add(1)) == at {
+				must(0, os.MkdirAll(b.target+"/run", 0o700))
+				must(0, os.WriteFile(b.target+"/later", []byte("later"), 0o600))
+				must(0, os.Rename(b.target+"/later", b.target+"/run/log"))
+			}
+			return nil
+		}))
+		if got := string(must(os.ReadFile(b.target + "/run/log"))); int(count.Load()) >= at && got != "later" {
+			b.Errorf("it holds %q", got)
+		}
+	})
+}

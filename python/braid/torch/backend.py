@@ -14,7 +14,7 @@ import zlib
 from contextlib import suppress
 from dataclasses import replace
 from datetime import timedelta
-from typing import Any, Callable, Sequence
+from typing import Any, Callable, Sequence, cast
 
 import torch
 import torch.distributed as dist
@@ -23,7 +23,7 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _compat, _ray
+from . import _compat, _ray, _trainers
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -32,12 +32,13 @@ from ._data._options import Options, overloaded
 from ._data._site import Site, native_group, threads_group
 from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
-from ._models import _ddp, _start
+from ._models import _ddp, _start, _unwrapped
 from ._models._recovery import ShardedAcrossSites
+from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration
 from ._steps._tries import Script
-from ._steps._work import MessageWork, Work, in_seconds
+from ._steps._work import CoalescedWork, MessageWork, Work, in_seconds
 from ._steps.sync import Sync, end_forward_steps
 from ._store import GroupStore, serve
 
@@ -46,7 +47,7 @@ Tensor = torch.Tensor
 _LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
 _UNADAPTED = (
     "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
-    "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
+    "of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
 )
 
 _scripts: weakref.WeakKeyDictionary[dist.ProcessGroup, Script] = weakref.WeakKeyDictionary()  # by world
@@ -83,7 +84,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self.launched_apart = layout.launched_apart
         self._group_store = GroupStore(layout.mailbox, layout.cards[0].address, layout.name, timeout) if self.launched_apart else store
         self._checks_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
-        self._coalescing = False  # a step is open for the sake of _coalescing_manager
+        self._coalescing: dict[threading.Thread, CoalescedWork] = {}
+        self.has_unused_parameters = False  # a DDP model on it may have
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
         self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
@@ -92,6 +94,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
         self.sync.is_subgroup = isinstance(dist.group.WORLD, BraidProcessGroup)
+        self._unwrapped = _unwrapped.Unwrapped()
+        if not self.sync.is_subgroup:
+            self.sync.recoverers.add(self._unwrapped)
+        self._unadapted = Unadapted(self.sync)
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places, self.sync.job.elastic)
         self.set_timeout(timeout)
@@ -112,7 +118,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         # Other threads' calls must launch nothing beside the trainer's.
         store = None if purpose else dist.PrefixStore(f"{self.layout.name}/{job.site}/native", self._store)
         sync = Sync(job, Site(job, new_group, store), self._script)
-        sync.is_partial = self._is_partial
+        sync.is_partial, sync.has_model = self._is_partial, False
         return sync
 
     def reserve_for_this_thread(self) -> None:
@@ -123,6 +129,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         """
         self._trainer = caller()
         self.sync.claim()
+        self.sync.has_model = True
 
     def keep_next_all_reduce(self, keeper: list[Work]) -> None:
         """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
@@ -180,7 +187,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if timeout := in_seconds(opts.timeout):
             collectives = tuple(replace(collective, timeout=timeout) for collective in collectives)
         self.collectives += 1
-        return self._own_sync().start(*collectives, outputs=outputs, in_order=in_order)
+        return self._sync_for_collective().start(*collectives, outputs=outputs, in_order=in_order)
 
     def _check_for_nan(self, inputs: Sequence[Tensor]) -> None:
         """PyTorch's own check hooks only calls that pass through C++."""
@@ -189,17 +196,24 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded("op")
     def allreduce(self, tensors: Any, opts: Options) -> Work:
-        if not opts.is_async and not self.sync.no_retry and _compat.fsdp.calling_fsdp():
-            self.sync.no_retry = _UNADAPTED
+        unit = None if opts.is_async else _compat.fsdp.calling_fsdp()
+        if unit and not self.sync.no_retry:
+            self.sync.no_retry, self.sync.has_model = _UNADAPTED, True
             warnings.warn(_UNADAPTED, stacklevel=3)
         tensor = _only(tensors)
         parts = [self._calls.all_reduce(views, opts.reduction) for views in _collectives.parts(tensor, self.sync.site.sending.shards)]
         is_bucket = tensor.is_floating_point() and _compat.stack.is_ddps_bucket()
         parts = [replace(part, spoils=True) for part in parts] if is_bucket else parts
-        work = self._start(opts, *parts, outputs=[tensor], in_order=is_bucket or not (opts.is_async or in_backward()))
+        work = self._start(opts, *parts, outputs=[tensor], in_order=(is_bucket and self._are_buckets_in_order()) or not (opts.is_async or in_backward()))
         if self._keepers:
             self._keepers.pop().append(work)
+        if unit:
+            self._unadapted.note_sum(unit, work.operation.attempt)
         return work
+
+    def _are_buckets_in_order(self) -> bool:
+        """Ranks that leave different parameters unused fill a bucket at different points among their calls on other groups."""
+        return not self.has_unused_parameters or _compat.groups.count() == 1
 
     @overloaded("op")
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Options) -> Work:
@@ -211,7 +225,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded("root")
     def broadcast(self, tensors: Any, opts: Options) -> Work:
-        parts = self._calls.broadcast(_only(tensors), opts.root, alone=not self._own_sync().is_open())
+        parts = self._calls.broadcast(_only(tensors), opts.root, alone=not self._sync_for_collective().is_open())
         return self._start(opts, *parts, outputs=[_only(tensors)])
 
     @overloaded()
@@ -227,15 +241,12 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded()
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
-        self._follow_fsdp()
         return self._start(opts, self._calls.all_gather_single(output, tensor))
 
-    def _follow_fsdp(self) -> None:
+    def _follow_fsdp(self, unit: Any) -> None:
         """FSDP2 needs no adapter to shard across the sites, but would not survive a failure without one."""
-        group = _compat.fsdp.calling_fsdp()
-        if group is None or _compat.fsdp.is_taken_over(group):
-            return
-        if root := _compat.fsdp.calling_fsdp_root():
+        if not _compat.fsdp.is_taken_over(unit) and (root := _compat.fsdp.calling_fsdp_root()):
+            self.sync.has_model = True
             ShardedAcrossSites(root, self.sync)
 
     @overloaded()
@@ -281,28 +292,41 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
     @overloaded()
     def barrier(self, opts: Options) -> Work:
-        return self._start(opts, _collectives.barrier(alone=not self._own_sync().is_open()))
+        return self._start(opts, _collectives.barrier(alone=not self._sync_for_collective().is_open()))
 
     def start_coalescing(self, device: torch.device) -> None:
-        self._coalescing = not self._own_sync().is_open()
-        if self._coalescing:
-            self._own_sync().begin()
+        self._coalescing[caller()] = CoalescedWork()
 
-    def end_coalescing(self, device: torch.device) -> Work:
-        # Results are written in the order of the calls, so a barrier's is the last.
-        return self._own_sync().commit(async_op=True) if self._coalescing else self.barrier()
+    def _sync_for_collective(self) -> Sync:
+        """Coalesced calls begin a step only at their first collective, since only some ranks may take part in messages."""
+        sync, coalesced = self._own_sync(), self._coalescing.get(caller())
+        if coalesced is not None and coalesced.has_begun_step is None:
+            coalesced.has_begun_step = not sync.is_open()
+            if coalesced.has_begun_step:
+                sync.begin()
+        return sync
+
+    def end_coalescing(self, device: torch.device) -> CoalescedWork:
+        coalesced = self._coalescing.pop(caller())
+        if coalesced.has_begun_step is not None:  # results are written in the order of the calls, so a barrier's is the last
+            coalesced.works.append(cast(Work, self._own_sync().commit(async_op=True)) if coalesced.has_begun_step else self.barrier())
+        return coalesced
 
     # Messages.
 
+    @_compat.tensors.on_plain_tensors
     def send(self, tensors: Any, dstRank: int, tag: int = 0) -> MessageWork:  # noqa: N803 (PyTorch's name)
         tensor, peer = _only(tensors), dstRank
         check_tensors([tensor], [])
         self._check_for_nan([tensor])
         self._note_message("send", peer, tag)
-        data = raw(flatten([tensor]).cpu()).numpy()
+        if (self._number, self.layout.cards[peer].address, tag) in self._mailbox.abandoned:
+            raise BraidError(f"an earlier send to rank {peer} with tag {tag} has timed out, and may yet arrive in this one's place: use another tag")
+        data = raw(flatten([tensor]).to("cpu", copy=True)).numpy()  # a timeout or a signal may end the call before it is sent
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return self._work_of(delivery, tensor)
 
+    @_compat.tensors.on_plain_tensors
     def recv(self, tensors: Any, srcRank: int | None, tag: int = 0) -> MessageWork:  # noqa: N803
         tensor, peer = _only(tensors), srcRank
         check_tensors([], [tensor])
@@ -323,7 +347,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         def who_has_gone() -> str:
             return self.layout.missed([delivery.peer], self.sync.job)
 
-        return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        work = MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        if caller() in self._coalescing:
+            self._coalescing[caller()].works.append(work)
+        return work
 
     def _note_message(self, *kind: object) -> None:
         self.sync.check_call()
@@ -350,7 +377,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         seconds = self.sync.job.timeout if timeout is None else timeout.total_seconds()
         deadline = time.monotonic() + seconds
         missing = [str(peer) for peer in others if not self._reaches_barrier(peer, deadline)]
-        for work in [self.send(passed.fill_(not missing), peer, self._barrier_tag) for peer in others]:
+        verdicts = {str(peer): self.send(passed.fill_(not missing), peer, self._barrier_tag) for peer in others}
+        for work in [work for peer, work in verdicts.items() if peer not in missing]:  # which may be paused
             with suppress(BraidError):  # a rank that has gone needs no answer
                 work.wait()
         if missing and seconds <= 0:
@@ -380,6 +408,11 @@ def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
     return _group_of(store, layout, timeout, owns_mailbox=not borrows)
 
 
+def _prepare_unit(unit: Any, shards: Any) -> None:
+    if isinstance(shards, BraidProcessGroup):
+        shards._follow_fsdp(unit)
+
+
 def _spans_sites(ranks: list[int] | None) -> bool:
     cards = dist.group.WORLD.layout.cards  # type: ignore[union-attr]
     return ranks is None or len({cards[rank].site for rank in ranks if 0 <= rank < len(cards)}) > 1
@@ -402,7 +435,7 @@ def _new_world(store: Any, layout: Layout, timeout: timedelta) -> BraidProcessGr
     world.on_shutdown = lambda: os.environ.update(launch)
     if world.launched_apart:
         world.before_shutdown = serve(layout.mailbox)
-        _compat.trainers.show_the_world(world.rank())
+        _compat.trainers.show_the_world(world.rank(), world.size())
     return world
 
 
@@ -439,6 +472,7 @@ def abort(reason: str, group: Any = None) -> None:
 def iteration(n: Iteration) -> None:
     """Say which iteration this rank begins. Call it at every rank, at the start of every try, before zero_grad().
 
+    No other call may follow a failure.
     ``n`` is an integer, a string or a tuple of them. Ranks that are at different points commit nothing, and lose the job.
     The same ``n`` again ends the last try, in all this thread's groups: other ranks get AbortedError, and must begin again too.
     """
@@ -456,6 +490,9 @@ def settle(group: Any = None) -> int:
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.trainers.let_name_the_backend()
+_compat.fsdp.before_first_passes(_prepare_unit)
+_trainers.guard_all()
+_unwrapped.follow_new_optimizers()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
     _start.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

@@ -99,6 +99,11 @@ def name(group: dist.ProcessGroup, its_name: Any, description: str) -> None:
     group._set_group_desc(description)
 
 
+def count() -> int:
+    """How many groups this rank is in."""
+    return len(dist.distributed_c10d._world.pg_map)
+
+
 def native_groups() -> list[dist.ProcessGroup]:
     """This rank's groups whose calls Braid does not see, if they have other ranks."""
     return [group for group in list(dist.distributed_c10d._world.pg_map) if not isinstance(group, ProcessGroup) and group.size() > 1]
@@ -220,3 +225,8 @@ def allow_monitored_barriers() -> None:
 
 class Work(dist.Work):
     _source_rank = _alias("source_rank")
+
+    def synchronize(self) -> None:
+        self.wait()
+
+    block_current_stream = synchronize

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import functools
+import itertools
 import math
 import sys
 import threading
@@ -29,18 +30,23 @@ from . import _futures
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._launches import Launch, Launches, want
 from ._pipeline import BEGUN_AGAIN, STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._position import NEEDS_ITERATION, Iteration, Position, follow_optimizers, name_of
+from ._position import NEEDS_ITERATION, Iteration, Position, name_of
 from ._tries import Recoverer, Script, Setback
 from ._work import Work
 
 _LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
 _PART_OF_THE_WORLD = f"a step has failed, and the ranks outside this group have not; to try it again, {NEEDS_ITERATION}"
 _AFTER_SETTLE = f"a call has followed settle(), and may not be the one that other ranks make; outside join(), {NEEDS_ITERATION}"
+_AFTER_A_FAILURE = f"a call has followed a failed step, and nothing shows whether the script has gone back or gone on; {NEEDS_ITERATION}"
 _BESIDE_A_RETRY = f"another thread has begun its iteration again since this one's last call; on this one too, {NEEDS_ITERATION}"
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends, so its step could never commit: turn that off, and compile only the model"
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
 _claiming = threading.Lock()  # a thread that takes a group for itself holds it
+
+
+def has_any_sync() -> bool:
+    return bool(_syncs)
 
 
 def end_forward_steps() -> None:
@@ -64,7 +70,7 @@ class Sync:
     a DDP model before it; or else one collective, which queued ones may join. In the first two, results are provisional
     until the step's end. An abort puts back every tensor that the step wrote to.
 
-    Nothing inside a backward pass raises a step's failure, since neither DDP nor FSDP2 can be resumed. The
+    Nothing inside a backward pass raises its step's failure, since neither DDP nor FSDP2 can be resumed. The
     pass runs to its end on whatever its tensors hold, and the outermost one raises as its last act.
 
     Attributes:
@@ -74,9 +80,11 @@ class Sync:
         is_partial: Whether some of the world's ranks are not in the job.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
+        has_model: If False, no model's gradients are reduced here, and a call inside a backward pass is like any other.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
             and what it gives after_backward() runs once the step has ended.
         recoverers: They mend what a failure leaves half done outside the step's tensors.
+        model_numbers: Each model whose gradients it reduces takes the next, as it is wrapped.
     """
 
     def __init__(self, job: Job, site_group: Any = None, script: Script | None = None) -> None:
@@ -86,16 +94,16 @@ class Sync:
         self.waited = 0.0
         self.no_retry = ""
         self.is_subgroup = self.is_partial = False
-        self.follows_backward = True
+        self.follows_backward = self.has_model = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
+        self.model_numbers = itertools.count()
         self._pipeline = Pipeline(job, site)
         self._script = script or Script()
         self._thread = caller()  # that uses it, or else that made it
         self._position: Position | None = None  # of the thread that uses it
         self._key = object()  # for positions, which must not keep it alive
         self._round = self._failures = 0
-        self._begun, self._has_failed = 0, False  # steps, outside any named iteration
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
@@ -105,6 +113,7 @@ class Sync:
         self._forward_has_calls = False
         self._of_forward = False  # the open attempt was begun there, and no backward pass has joined it
         self._doubted: Attempt | None = None
+        self._withheld: Attempt | None = None  # the last whose call has returned inside a backward pass without its result
         # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
         self._passes: dict[int, Callable[[], object]] = {}
         self._setback = Setback()  # the recoverers have yet to hear of it
@@ -117,14 +126,17 @@ class Sync:
         self._kept: list[Work] | None = None  # see take_once()
         self._replayed: list[Work] = []
         _futures.follow_collections()
+        _compat.autograd.when_backward_raises(_raise_withheld)
         _syncs.add(self)
         self._script.groups.add(self)
         atexit.register(self._exit)
 
+    @_compat.tensors.on_plain_tensors
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
         """Start to reduce the tensor in place."""
         return self.start(_collectives.all_reduce([tensor], op))
 
+    @_compat.tensors.on_plain_tensors
     def broadcast(self, tensor: torch.Tensor, site: int = 0, site_rank: int = 0) -> Work:
         """Start to copy the tensor of rank ``site_rank`` at site number ``site`` to every rank."""
         return self.start(_collectives.broadcast([tensor], tensor, tensor.numel(), site, site_rank))
@@ -160,10 +172,18 @@ class Sync:
             launches.want_what_is_touched(collectives)
             self._wait_until(lambda: not (launches.are_wanted() or launches.are_proposed()))
         if not (in_order and launches is not None and self._may_launch(collectives)):
-            return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), position), outputs)
-        work = self._start(collectives, outputs, ready, self._watch_backward(), position, launches)
+            work = self._in_turn(lambda: self._start(collectives, outputs, ready, self._joins_pass(), position), outputs)
+            if in_backward() and self.follows_backward and not self._joins_pass():
+                after_backward(functools.partial(self._wait_if_dropped, weakref.ref(work), work.operation.attempt))
+            return work
+        work = self._start(collectives, outputs, ready, self._joins_pass(), position, launches)
         self._wait_until(lambda: not (launches.are_proposed() or launches.are_wanted()))
         return work
+
+    def _wait_if_dropped(self, work: weakref.ref[Work], attempt: Attempt) -> None:
+        """A script that keeps no handle for a call of its backward pass can only be counting on the pass to wait."""
+        if work() is None and attempt.round == self._round:
+            self._work_of(attempt, []).wait()
 
     def _launches(self) -> Launches | None:
         """Those that this thread must make. A callback's makes none."""
@@ -201,6 +221,8 @@ class Sync:
         position = self.position
         if position.lost or position.has_settled:
             raise self.give_up(position.lost or _AFTER_SETTLE)
+        if position.has_failed and not self._pipeline.is_broken:  # or else the call says what has broken it
+            raise self.give_up(_AFTER_A_FAILURE)
 
     def give_up(self, why: str, error: Exception | None = None) -> JobLostError:
         """Lose the job, at every site."""
@@ -213,6 +235,20 @@ class Sync:
         else:
             work.wait()
 
+    def add_to_gradients(self, work: Work, parameters: Sequence[torch.Tensor], sums: Sequence[torch.Tensor]) -> None:
+        """The same, and then add the sums, which the work writes, to the parameters' gradients."""
+        attempt = work.operation.attempt
+        self.finish_with_backward(work)
+        attempt.sums.expect(parameters, sums)
+        if not in_backward():
+            attempt.sums.place()
+            self._add_sums(attempt)
+
+    def _add_sums(self, attempt: Attempt | None) -> None:
+        """It has ended, or else its results are provisional and all in place."""
+        if attempt is not None and attempt.error is None:
+            attempt.sums.add(None if attempt.ended else functools.partial(self._pipeline.save, attempt))
+
     def has_committed(self, attempt: Attempt) -> bool:
         """Wait for the outcome of a step that has been ended, without raising it."""
         if not attempt.ended:  # the guard asks in every pass
@@ -223,7 +259,7 @@ class Sync:
         """Whether a call made now would join a step, and not be one by itself."""
         queued = [] if in_callback() else [opens for opens in list(self._turns) if opens is not None]
         is_open = queued[-1] if queued else self._open is not None and not self._of_forward
-        return is_open or self._in_forward is not None or in_backward()
+        return is_open or self._in_forward is not None or (in_backward() and (self.has_model or not self.follows_backward))
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -357,6 +393,7 @@ class Sync:
         self._in_forward, self._kept, self._replayed, self._is_ddps = None, None, [], False
         if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
+            self._add_sums(self._last)
         for recoverer in [] if self.job.elastic else list(self.recoverers):
             recoverer.check_stop()
 
@@ -379,6 +416,7 @@ class Sync:
                 self.commit()
         if self._doubted is not None:
             self.resolve()
+        self._add_sums(self._last)
         self._passes.clear()
         self._recover()
 
@@ -494,28 +532,16 @@ class Sync:
             self._unreported.popleft()
         position.told.discard(self._key)
         meets = self.is_subgroup and self._last is None and not position.iteration
-        self._last = Attempt(self._round, label=self._label(position), iteration=position.iteration, meets=meets)
-        self._count_steps(position, 1)
+        self._last = Attempt(self._round, label=self._next_label(position), iteration=position.iteration, meets=meets)
         self._unreported.append(self._last)
         return self._last
 
-    def _label(self, position: Position) -> str:
+    def _next_label(self, position: Position) -> str:
         if not self._counts_steps:
             return position.iteration
         if self._is_ddps:
             return "a broadcast of DDP's"
-        if position.is_named:
-            return f"step {position.steps(self._key)} of iteration {position.iteration}"
-        beside = position.failures_beside(self._key)
-        if self.job.rejoin or not (self._has_failed or beside):  # a rank that has joined again has no such counts
-            return ""
-        return f"step {self._begun} of no iteration, with {beside} failures in other groups"
-
-    def _count_steps(self, position: Position, steps: int) -> None:
-        if not position.is_named:
-            self._begun += steps
-        elif not self._is_ddps:
-            position.count_steps(self._key, steps)
+        return f"step {position.next_step(self._key)} of iteration {position.iteration}" if position.is_named else ""
 
     def _open_attempt(self, position: Position) -> Attempt:
         self._open = self._new_attempt(position)
@@ -563,8 +589,9 @@ class Sync:
         failed = work.operation.attempt
         if in_backward() and not self.follows_backward:
             return
-        if failed.round != self._round or not self._watch_backward():  # or else the pass raises it
+        if failed.round != self._round or not self._joins_pass():  # or else the pass raises it
             self._report(failed)
+        self._withheld = failed
 
     def _report(self, failed: Attempt) -> NoReturn:
         """Raise an attempt's failure, once all that was started since has ended too."""
@@ -575,8 +602,6 @@ class Sync:
         self._callbacks().wait()
         if failed.round == self._round:
             self._note_setback()
-            if not self.job.elastic:
-                follow_optimizers()  # their steps show whether retries make progress
             self._end_open()
             self._wait_for_end(self._last)
             position = self.position
@@ -618,11 +643,12 @@ class Sync:
         else:
             self._failures += 1
         if first.of_forward and skipped:  # by chance, other ranks may have heard before they left that pass
-            self._count_steps(position, -len(skipped))
             self._setback = Setback(True, self._setback.spoilt_pass, spoilt_forward=True)
-        self._has_failed |= not position.is_named
-        position.note_failure(self._key, self.is_partial or not self._counts_steps)
+        position.told.add(self._key)
+        if self._counts_steps and not self.job.rejoin:  # a rank that has joined again finds its place by Job.commits
+            position.has_failed = (self._position or position).has_failed = True
         self._unreported.clear()
+        self._withheld = None
         self._round += 1
 
     @uninterrupted
@@ -639,6 +665,10 @@ class Sync:
         if self._last.skipped:
             self._last.error = AbortedError("the step was not taken, as an earlier one was in doubt")
 
+    def _joins_pass(self) -> bool:
+        """Whether a call made now belongs to a backward pass, which is then watched."""
+        return (self.has_model or self._explicit) and self._watch_backward()
+
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
         current = backward_pass() if self.follows_backward else NO_PASS
@@ -653,7 +683,7 @@ class Sync:
     def _future_of(self, work: Work) -> Future | None:
         """A future that will be completed later, or None if the caller must wait now."""
         if not in_backward() and self.follows_backward and not self._futures_wait:
-            future = Eventual(work.is_decided, work.result)
+            future = Eventual(work.is_decided, work.bare_result, False, work.callbacks)
             if not future.done():  # which raises here, as C++ takes a future's Python exception for a value
                 self._watch()
                 self._completer = self._completer or Worker("braid-futures")
@@ -661,7 +691,7 @@ class Sync:
             return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
-        if work.operation.attempt is not self._open or not in_autograd_node():
+        if (self.has_model and work.operation.attempt is not self._open) or not in_autograd_node():
             return None
         if not self._watch_backward():
             return None
@@ -724,6 +754,8 @@ class Sync:
 
     def _end_step_of_pass(self) -> None:
         self._call_riders()
+        if self._open is not None:
+            self._open.sums.place()
         if len(self._passes) > 1:
             self._end_open(abort=_LEFT_OPEN)
         elif not self._explicit:
@@ -741,6 +773,7 @@ class Sync:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
             self.commit()
+        self._add_sums(self._last)
         self._passes.clear()
 
 
@@ -757,6 +790,13 @@ def _end_pass() -> None:
             failures.append(failure)
     if failures:  # one that invites a retry must not hide one that forbids it
         after_backward(functools.partial(_raise, min(failures, key=lambda failure: isinstance(failure, StepError))))
+
+
+def _raise_withheld() -> None:
+    """A pass that has computed on without a call's result may raise anything. The step's failure is the cause."""
+    for sync in list(_syncs):
+        if sync._withheld is not None and sync._thread is caller():
+            sync._report(sync._withheld)
 
 
 def _raise(error: Exception) -> NoReturn:

@@ -38,6 +38,15 @@ func TestCommitTakesTwoWideDelays(t *testing.T) {
 	})
 }
 
+func TestAStepWhoseHostsBeginAndVoteAtOnceTakesThreeWideDelays(t *testing.T) {
+	eachLayout(t, 1, func(t *testing.T, w *world) {
+		for step := range uint64(3) {
+			w.each(w.vote)
+			w.expect(step, 3*wan+3*lan, 0, 0)
+		}
+	})
+}
+
 func TestNoViewUntilAllJoin(t *testing.T) {
 	w := newWorld(t, 1, 2, 2, 2)
 	for _, n := range w.nodes[:5] {

@@ -37,8 +37,8 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 		w.after(w.between(0, length-1), func() { w.lastingFault(mesh.Site(site)) })
 	}
 	w.run(length)
-	w.letLaunchesPass(struck)
 	w.calm = true
+	w.letLaunchesPass(struck)
 	for _, j := range w.jobs {
 		j.setTarget(j.commits + 2)
 	}
@@ -53,17 +53,19 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 	return w.result(), w.violation
 }
 
-// letLaunchesPass lifts the faults for as long as it takes to found the jobs, if they have left too few relays for that. Then it strikes those sites anew.
+// letLaunchesPass lifts the faults for as long as it takes to found the jobs, if one rightly says that they have left too few relays for that.
+// Streams must end first. Then it strikes those sites anew.
 func (w *world) letLaunchesPass(struck []int) {
 	unfounded := func(j *job) bool {
 		return slices.ContainsFunc(j.members, func(m *machine) bool { return j.trainers[m] == nil || !j.trainers[m].core.Joined() })
 	}
 	for range operatorTime / time.Second {
-		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && w.mayLackClaim(j.sites()) }) {
+		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && slices.ContainsFunc(j.members, j.namesLackingRelays) }) {
 			return
 		}
 		w.run(time.Second)
 	}
+	w.await(2*patience, w.flowsPending)
 	w.mendings++
 	for _, m := range slices.Concat(slices.Concat(w.relayAt, w.hostAt)...) {
 		m.rack = 0
@@ -78,6 +80,11 @@ func (w *world) letLaunchesPass(struck []int) {
 	for _, site := range struck {
 		w.lastingFault(mesh.Site(site))
 	}
+}
+
+func (j *job) namesLackingRelays(m *machine) bool {
+	t := j.trainers[m]
+	return t != nil && j.world.lacksEvidence(t.core.Ledger().Suspect(t.now()), j.sites())
 }
 
 func (w *world) lastingFault(site mesh.Site) {

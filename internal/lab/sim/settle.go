@@ -39,10 +39,8 @@ func (w *world) live(role role) (live []*process) {
 }
 
 func (w *world) workPending() error {
-	for _, f := range w.flows {
-		if err := f.pending(); err != nil {
-			return err
-		}
+	if err := w.flowsPending(); err != nil {
+		return err
 	}
 	for _, j := range w.jobs {
 		if err := j.pending(); err != nil {
@@ -50,6 +48,15 @@ func (w *world) workPending() error {
 		}
 	}
 	return w.elastic.pending()
+}
+
+func (w *world) flowsPending() error {
+	for _, f := range w.flows {
+		if err := f.pending(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // planPending demands that optimisation resumes: if a controller can be heard,

@@ -30,7 +30,7 @@ func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
 				s.setRelays(1 + r.IntN(min(8/len(s.hosts), 6)))
 				s.revision = 2
 				s.letRelaysMeet()
-				(&launcher{stage: s, Rand: r, minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
+				(&launcher{stage: s, Rand: r, odds: []float64{0.15, 0.3, 0.6, 1}[r.IntN(4)], minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
 			})
 		})
 	}
@@ -41,29 +41,30 @@ type launcher struct {
 	*stage
 	*rand.Rand
 	minSites, listed int
+	odds             float64  // that a relay is sent away
 	current          []*pupil // by site
 	away             []bool   // by relay
 }
 
 func (l *launcher) play() {
+	turns := 1 + l.IntN(6)
 	site, id := mesh.Site(l.IntN(l.listed)), l.IntN(len(l.relays[0]))
-	spoil, spoilAt := func() { l.emptyDisks(site, id) }, l.IntN(10)
+	spoil, spoilAt := func() { l.emptyDisks(site, id) }, l.IntN(2*turns)
 	var frozen []func()
 	l.sendAway(l.drawAway())
 	l.relaunch()
-	for turn := range 8 {
+	for turn := range turns {
 		time.Sleep(time.Duration(1+l.IntN(8)) * []time.Duration{time.Second, time.Second, 5 * time.Second}[l.IntN(3)])
 		if turn < spoilAt && l.IntN(3) == 0 {
 			spoil = l.copyDisk(site, id)
 		}
-		switch was := l.away; l.IntN(4) {
+		switch l.IntN(4) {
 		case 0:
 			l.sendAway(l.drawAway())
 		case 1:
 			l.restartOne()
 		default:
-			plug := l.unplugAll(l.current...)
-			frozen = append(frozen, func() { l.sendAway(was); plug() })
+			frozen = append(frozen, l.freeze())
 			l.sendAway(l.drawAway())
 			l.relaunch()
 		}
@@ -73,6 +74,9 @@ func (l *launcher) play() {
 		}
 	}
 	time.Sleep(10 * time.Second)
+	if spoilAt >= turns {
+		spoil()
+	}
 	for _, wake := range frozen {
 		killAll(l.current)
 		wake()
@@ -87,11 +91,31 @@ func (l *launcher) play() {
 
 func (l *launcher) job(sites int) JobConfig { return elasticAt("abcd"[:sites], l.minSites) }
 
-// drawAway favours the relays that were there last.
+// freeze unplugs the present launch, one of whose hosts may crash first. It returns what brings that back, with the relays that it then had.
+func (l *launcher) freeze() (wake func()) {
+	away, cfg, crashed := l.away, l.job(len(l.current)), l.IntN(2*len(l.current))
+	if crashed < len(cfg.Hosts) {
+		l.crash(l.current[crashed])
+	}
+	plug := l.unplugAll(l.current...)
+	return func() {
+		l.sendAway(away)
+		plug()
+		if crashed < len(cfg.Hosts) {
+			l.train(mesh.Site(crashed), 0, cfg)
+		}
+	}
+}
+
+// drawAway picks among the relays that were there last, and leaves one at each of the founders' sites.
 func (l *launcher) drawAway() (away []bool) {
-	odds := l.Float64()
 	for i := range slices.Concat(l.relays...) {
-		away = append(away, l.Float64() < odds && (l.away == nil || !l.away[i]))
+		away = append(away, l.Float64() < l.odds && (l.away == nil || !l.away[i]))
+	}
+	for site, relays := range l.relays[:l.listed] {
+		if own := away[site*len(relays):][:len(relays)]; !slices.Contains(own, false) {
+			own[l.IntN(len(own))] = false
+		}
 	}
 	return away
 }

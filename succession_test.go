@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -713,5 +714,23 @@ func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
 				s.Error(err)
 			}
 		})
+	})
+}
+
+func TestOfTwoFoundingsThatMeetAfterEveryDiskWasWipedOneGoesOn(t *testing.T) {
+	known.Issue(t, "both-foundings-are-lost", "job is lost")
+	perform(t, 2, 2, func(s *stage) {
+		sites := grown(s)
+		sites[0].kill()
+		plug := s.obliterate(sites[1])
+		second := s.trainAll(elasticAt("a", 1))[0]
+		plug()
+		time.Sleep(time.Minute)
+		if second.err() == nil {
+			s.keepCommitting(second)
+			return
+		}
+		second.joined().Close()
+		s.keepCommitting(sites[1], second.train(elasticAt("ab", 1), 0))
 	})
 }

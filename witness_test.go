@@ -608,7 +608,6 @@ func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
 }
 
 func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
-	known.Issue(t, "one-site-waits-for-one-relay", "never came true that it is seated")
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.failDisks(errors.New("full"), 0)
@@ -629,4 +628,83 @@ func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
 			s.goOn(sole, late)
 		})
 	}
+}
+
+func TestAJobOutlivesARelayThatGetsANewIDWhileAHostIsDown(t *testing.T) {
+	eachKind(t, 2, func(s *stage, minSites int) {
+		s.setRelays(2)
+		cfg, start := elasticAt("ab", minSites), s.stopRelays(0, 1)
+		s.stopRelays(1, 1)
+		train := func(site mesh.Site, relayOfA uint8) *pupil {
+			host := s.boot(site, 0)
+			host.list([]uint8{relayOfA}, []uint8{0})
+			return host.train(cfg, 0)
+		}
+		a, b := train(0, 0), train(1, 0)
+		s.goOn(a, b)
+		b.kill()
+		s.stopRelays(0, 0)
+		start()
+		a.list([]uint8{1}, []uint8{0})
+		time.Sleep(10 * time.Second)
+		s.keepCommitting(a, train(1, 1))
+	})
+}
+
+func TestANewJobOnOneSiteOutlivesEveryVoter(t *testing.T) {
+	eachKind(t, 1, func(s *stage, minSites int) {
+		s.setRelays(6)
+		jobs, _ := s.joinAll(elasticAt("a", minSites), s.boot(0, 0))
+		s.stopRelays(0, 0, 1, 2, 3, 5)
+		step, _ := jobs[0].Begin(s.Context())
+		if err := step.Commit(s.within(time.Minute)); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func TestAJobOutlivesDisksThatAreReplacedInTurnWhileAHostIsDown(t *testing.T) {
+	for _, c := range [][3]int{{2, 1, 0}, {2, 2, 0}, {3, 1, 0}, {3, 2, 0}, {2, 1, 1}, {2, 2, 2}} {
+		for down := range mesh.Site(2) {
+			t.Run(fmt.Sprint("sites, relays, MinSites ", c, down), func(t *testing.T) {
+				perform(t, c[0], 1, func(s *stage) {
+					s.setRelays(c[1])
+					cfg := elasticAt("abc"[:c[0]], c[2])
+					sites := s.trainAll(cfg)
+					sites[down].kill()
+					for site := range mesh.Site(c[0]) {
+						for id := range c[1] {
+							s.emptyDisks(site, id)
+							time.Sleep(10 * time.Second)
+						}
+					}
+					sites[down] = s.train(down, 0, cfg)
+					s.keepCommitting(sites...)
+				})
+			})
+		}
+	}
+}
+
+func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T) {
+	known.Issue(t, "sole-member-and-two-new-disks", "job is lost")
+	perform(t, 2, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		plug := sole.unplug()
+		s.emptyDisks(1)
+		time.Sleep(time.Second)
+		s.emptyDisks(0)
+		plug()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestALaunchAfterAPowerLossBeginsBesideARelayThatIsLongDead(t *testing.T) {
+	known.Issue(t, "relaunch-after-a-power-loss-waits", "relay 0 of b")
+	perform(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		s.stopRelays(1, 0)
+		killAll(s.trainAll(elasticAt("ab", 0)))
+		s.trainAll(elasticAt("ab", 0))
+	})
 }

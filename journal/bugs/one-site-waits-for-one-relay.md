@@ -7,6 +7,8 @@ It names the relay, and goes on once that is mended. Any other change of a one-s
 
 **Cause.** A view changes only with more than half of its panel on disk, and a sealed host follows no move of the panel. One site of one or two relays has none to spare.
 
-**Open.** Other sites' relays could sit on such a job's panel. That was not built. A second relay avoids the first case, and a third the second.
+**Fix.** An only voter counts without its disk, in the life that the panel lists. If it then restarts it has an old disk, which [a job now bears](restarted-relay-is-the-only-witness.md). And a sealed elastic job now follows a move of its panel.
+
+**Not done.** Seating other sites' relays on the panel. They would leave it while they are down, and the single voter would be back.
 
 **Test.** `TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn`, `TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn`.

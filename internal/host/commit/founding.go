@@ -188,10 +188,12 @@ func (d *delegate) found() bool {
 	if d.founding.Replaced() {
 		e.Dismiss()
 	}
-	if done {
-		d.unasked = e.strangers()
+	if !done || !e.learn(run, whole) {
+		return false
 	}
-	return done && e.learn(run, whole)
+	d.unasked = e.strangers()
+	e.views.keeper.Inherit(d.founding)
+	return true
 }
 
 // seekOwnJob gives up the job that this host has come back for, once the relays have no open run of it, or its hosts are all ready to found the next.

@@ -317,7 +317,11 @@ func (m *Member) lead() bool {
 		if m.gathering.founding.Replaced() {
 			m.Dismiss()
 		}
-		return done && m.learn(run, first)
+		if !done || !m.learn(run, first) {
+			return false
+		}
+		m.views.keeper.Inherit(m.gathering.founding)
+		return true
 	}
 	if past.whole == nil {
 		return false

@@ -29,11 +29,10 @@ func (r *reformer) reform(past *memory) bool {
 		m.failure = lost
 	}
 	w := r.wish(past)
+	v.pursue(m.now, w, r.turn(past))
 	if w == stay && !v.sealing {
-		v.proposer.Rest()
 		return false
 	}
-	v.pursue(m.now, w, r.turn(past))
 	// A delegate that is not in the view has no seal of its own. A view whose ledger came closed has had only one panel.
 	if (m.hasJoined && v.sealed) || past.sealed {
 		v.propose(m.now, func() (panel.View, bool) { return r.successor(past) })

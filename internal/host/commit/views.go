@@ -96,7 +96,8 @@ func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
 		// A delegate that has yet to join may come back to a run, and must not use a ballot twice.
 		cfg.runs++
 		asking := func(role uint64) succession.Config {
-			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask}
+			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask,
+				Removed: func(voter panel.Voter) bool { return naming.RelayRemoved(cfg.Cluster, v.present, voter) }}
 		}
 		*v = views{site: cfg.Self.Site, elastic: cfg.elastic, cluster: cfg.Cluster, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
 			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
@@ -237,6 +238,9 @@ func (v *views) pursue(now time.Time, w wish, turn int) {
 		w = change
 	}
 	v.wished = w
+	if w != change && v.proposer.Renew(now, v.present, turn, v.keeper.CopyOf) {
+		return
+	}
 	if w == stay || (w == prepare && turn > 0) || (w == persist && !v.proposer.Begun()) {
 		v.proposer.Rest()
 		return

@@ -141,6 +141,8 @@ func (e *ending) lack(v panel.View) (wait Wait) {
 	}
 	if !quit {
 		wait = wait.or(e.lackOfMoment(v))
+	} else if alone(v) && !e.record.Elastic {
+		wait = wait.or(awaitRelays(toEnd, e.cfg.lackOfSecond(v, e.heard.has)))
 	}
 	// Any other that can be heard may know of a later view, which those have missed or lost.
 	for _, site := range v.Sites().With(e.cfg.site()).Sites() {

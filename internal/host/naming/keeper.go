@@ -31,7 +31,10 @@ type Keeper struct {
 	unsure   bool
 	farAt    time.Time
 	vouchers vouchers
+	granted  grants // see Inherit
 	turn     int
+	// chosenByOne means that a single voter may have chosen the view of a fixed job, and that no second relay is known to have it yet.
+	chosenByOne bool
 
 	opened   uint64 // the first question of the open step's check; zero if none is open
 	passed   bool
@@ -64,7 +67,7 @@ func NewKeeper(cfg Config) *Keeper { return &Keeper{asker: asker{cfg: &cfg, id: 
 // Keep takes the present view, with the panels that are required. It costs nothing if they have not changed.
 func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	if run != k.run {
-		*k = Keeper{asker: k.asker, run: run, latest: map[uint8]sighting{}, lives: map[uint8]life{}, sent: map[relay]time.Time{}, farAt: now}
+		*k = Keeper{asker: k.asker, granted: k.granted, run: run, latest: map[uint8]sighting{}, lives: map[uint8]life{}, sent: map[relay]time.Time{}, farAt: now}
 		k.vouchers.of = map[relay]voucher{}
 	} else if !v.Stamp().After(k.view.Stamp()) {
 		return
@@ -72,6 +75,9 @@ func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	sites := mesh.SetOf(k.cfg.site())
 	if len(v.Seats) > 0 && v.Seats[0].Delegate == k.cfg.Self {
 		sites |= k.cfg.keepers(v, k.cfg.Elastic) &^ v.Sites()
+	}
+	if v.Number > max(k.view.Number, 1) {
+		k.chosenByOne = !k.cfg.Elastic && alone(v) && (v.Number > k.view.Number+1 || slices.ContainsFunc(k.view.Panels, hasOneVoter))
 	}
 	k.view = v
 	for _, voter := range k.listed() {
@@ -106,7 +112,7 @@ func (k *Keeper) askNow(now time.Time) {
 
 // Passed reports whether the site may vote on the step that was opened last.
 func (k *Keeper) Passed() bool {
-	return k.standing < panel.Fenced && (k.passed || (len(k.cfg.Cluster.RelaysOf(k.cfg.site())) == 0 && len(k.listed()) == 0))
+	return k.standing < panel.Fenced && !k.chosenByOne && (k.passed || (len(k.cfg.Cluster.RelaysOf(k.cfg.site())) == 0 && len(k.listed()) == 0))
 }
 
 // Replaced reports whether founders have taken the run's name.
@@ -136,10 +142,8 @@ func (k *Keeper) Wait() Wait {
 	if k.opened == 0 || k.Passed() || k.number < k.opened+2 {
 		return Wait{}
 	}
-	if w := k.vouchersWait(); w.Exists() {
-		return w
-	}
-	return awaitRelays("a step commits; start one of them", k.ownRelays())
+	const toCommit = "a step commits; start one of them"
+	return k.vouchersWait().or(awaitRelays(toCommit, k.unshared())).or(awaitRelays(toCommit, k.ownRelays()))
 }
 
 // Tick does what is due.
@@ -176,7 +180,7 @@ func (k *Keeper) Tick(now time.Time) {
 
 // needed returns the other sites whose answers the job may have to wait for.
 func (k *Keeper) needed() mesh.SiteSet {
-	sites := sitesOf(k.unspread(k.view))
+	sites := sitesOf(k.unspread(k.view)) | sitesOf(k.unshared())
 	if k.needsVouchers() {
 		sites |= sitesOf(k.vouchers.far) | sitesOf(k.cfg.vouchersOf(k.view))
 	}
@@ -205,6 +209,9 @@ func (k *Keeper) Answered(now time.Time, a *panel.Answer) (news bool) {
 		return news
 	}
 	k.noteCopy(a)
+	if k.chosenByOne && len(k.unshared()) == 0 {
+		k.chosenByOne, news = false, true
+	}
 	if from := relayOf(a.Voter); k.view.Stamp().After(a.Stamp) && now.Sub(k.sent[from]) >= wideGap {
 		k.sent[from] = now
 		k.ask(mesh.SetOf(from.site), panel.Store, k.run, panel.Question{View: k.view, Relays: []uint8{from.id}})

@@ -15,6 +15,8 @@ import (
 //	its latest panel    a voter of each site, or three        whole sites, or all witnesses
 //	                    witnesses (lackOfSpread)              but one (lackOfLatest)
 //	a view's successor  a quorum of that (package succession) half of it (lackOfPanel)
+//	one that a single   two witnesses (lackOfSecond)          all, if that voter has restarted
+//	voter chose
 //	a fence             two whole sites (lackOfSites)         a relay of each site (succession.Mover)
 //	a fence, one site   that site, and half of its            two of its relays, or one and
 //	                    vouchers (lackOfSites)                most of its vouchers (isMost)
@@ -114,6 +116,16 @@ func (c *Config) lackOfSpread(v panel.View, holds func(relay) bool) []relay {
 	return missing
 }
 
+// lackOfSecond returns a view's witnesses that lack a fact, while just one of several has it. It is for a fixed job on one site,
+// whose new processes ask them all before they let a single voter that has restarted choose a view.
+func (c *Config) lackOfSecond(v panel.View, holds func(relay) bool) []relay {
+	all := c.witnesses(v)
+	if missing := without(all, holds); len(all)-len(missing) < 2 {
+		return missing
+	}
+	return nil
+}
+
 // lackOfLatest returns relays that founders have yet to hear, while a view may have gone on without any that they have heard.
 func (c *Config) lackOfLatest(v panel.View, elastic bool, heard attendance) []relay {
 	if elastic && c.restsOnOneDisk(v, heard) {
@@ -175,9 +187,9 @@ func (c *Config) lackOfSites(v panel.View, saved, fenced func(relay) bool) []rel
 }
 
 // lackOfPanel wants half of its weight fenced, with the listed copies, or else every voter. One that has left the cluster file is excused.
-// A fence that is only in memory will do if every delegate has quit. What is left of an elastic run
-// could choose a successor with the other half and an empty disk, so while it is alive some voter of that half must be heard too.
-// And an old disk may hide its move to other sites, so the heaviest voter that has restarted does not count.
+// A fence that is only in memory will do if every delegate has quit. What is left of a run
+// could choose a successor with the other half and an empty disk, so some voter of that half must be heard too, unless only delegates could.
+// And an old disk may hide an elastic run's move to other sites, so the heaviest voter that has restarted does not count.
 func (e *ending) lackOfPanel(p panel.Panel, deserted bool) (missing []relay) {
 	balance, doubted, beyond := 0, 0, false
 	for _, v := range p.Voters {
@@ -196,7 +208,7 @@ func (e *ending) lackOfPanel(p panel.Panel, deserted bool) (missing []relay) {
 		}
 	}
 	balance -= 2 * doubted
-	if balance > 0 || (balance == 0 && (beyond || deserted || !e.record.Elastic)) {
+	if balance > 0 || (balance == 0 && (beyond || (deserted && e.record.Elastic))) {
 		return nil
 	}
 	return missing

@@ -59,7 +59,7 @@ func (k *Keeper) noteLife(v panel.Voter) {
 // unbroken reports whether a job on one site may take a relay's word as a voter's, since it has run from before the job was last known to have its name.
 func (k *Keeper) unbroken(v panel.Voter) bool {
 	s := k.lives[v.Relay]
-	return s.Voter == v && s.since < k.vouchers.open
+	return (s.Voter == v && s.since < k.vouchers.open) || k.granted[relayOf(v)].Voter == v
 }
 
 // doubt makes all that relays have said so far count for nothing.
@@ -132,8 +132,27 @@ const toChange = "the job's hosts change; start them, even with new disks"
 
 // SuccessorWait returns why a view may not get a successor yet, if it may not: a single old disk could choose it, or founders could miss the panel that did.
 func (k *Keeper) SuccessorWait(v panel.View) Wait {
-	if slices.ContainsFunc(v.Panels, hasOneVoter) && (k.unsure || k.doubtful()) {
+	wait := awaitRelays(toChange, k.unspread(v))
+	switch {
+	case !slices.ContainsFunc(v.Panels, hasOneVoter):
+	case k.unsure || k.doubtful():
 		return k.vouchersWait().or(awaitRelays(toChange, k.ownRelays()))
+	case !k.cfg.Elastic && k.vouchers.doubted != 0 && !slices.ContainsFunc(k.voters, k.inListedLife): // it may have chosen for another process
+		return wait.or(awaitRelays(toChange, without(k.cfg.witnesses(v), k.hasVouched)))
 	}
-	return awaitRelays(toChange, k.unspread(v))
+	return wait
 }
+
+// unshared returns the relays of which one must store the view before it commits anything, if only one disk may know that it was chosen.
+func (k *Keeper) unshared() []relay {
+	if !k.chosenByOne {
+		return nil
+	}
+	return k.cfg.lackOfSecond(k.view, func(r relay) bool { return k.vouchers.of[r].stamp.View >= k.view.Number })
+}
+
+// CopyOf returns the last that a voter has answered with, or zero.
+func (k *Keeper) CopyOf(v panel.Voter) uint64 { return k.vouchers.of[relayOf(v)].copy }
+
+// Inherit takes in the relays that granted the run's claim to this host. While they run they can have lost no fence.
+func (k *Keeper) Inherit(f *Founding) { k.granted = f.granted }

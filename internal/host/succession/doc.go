@@ -12,7 +12,7 @@
 // # Map
 //
 // A Proposer (proposer.go) gets a quorum's promises, asks them again, and has them accept a successor. What makes a
-// quorum depends on who has restarted (quorum.go). A Mover (mover.go) lets the hosts change the panel with no quorum of
+// quorum depends on who has restarted (quorum.go), and on which new disks have been renewed (renewal.go). A Mover (mover.go) lets the hosts change the panel with no quorum of
 // it: once all of them require the new one, nobody has learnt of a successor from the old alone, and nobody will.
 //
 // Both are state machines, which goroutines may not share. The folder model has them for spin.

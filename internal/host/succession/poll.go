@@ -20,6 +20,8 @@ type Config struct {
 	Asker uint64 // random, and different for each Proposer and Mover
 	// Ask sends a question to the relays of a site, with no promise. It must not call back.
 	Ask func(to mesh.Site, q panel.Question)
+	// Removed reports whether a voter is known to have left the cluster.
+	Removed func(panel.Voter) bool
 }
 
 // poll repeats one question at a time.

@@ -37,6 +37,7 @@ type Proposer struct {
 	poll
 	round   uint64 // the highest that it has used or heard of,
 	roundOf uint64 // in this view
+	renewal renewal
 	attempt
 }
 
@@ -137,7 +138,7 @@ func (p *Proposer) Stalled() []panel.Voter { return p.lacking }
 
 // Wiped reports whether the view can have no successor, because too many voters have lost their disks.
 func (p *Proposer) Wiped() bool {
-	return p.overdue && p.answered.saved().wiped(p.view.Panels)
+	return p.overdue && p.answered.saved().wiped(p.renewal.panelsOf(p.view))
 }
 
 // Deadline returns when Pursue is next due. It may have passed, and then nothing is.
@@ -176,7 +177,7 @@ func (p *Proposer) Answered(now time.Time, a *panel.Answer) {
 		p.count(now, a.Voter)
 	default:
 		p.eligible = p.eligible.without(a.Voter)
-		if !p.eligible.quorum(p.view.Panels) {
+		if !p.enough(p.eligible) {
 			p.prepare(now)
 		}
 	}
@@ -189,7 +190,7 @@ func (p *Proposer) asking() bool {
 // count adds an answer to the phase's, and ends the phase with a quorum.
 func (p *Proposer) count(now time.Time, v panel.Voter) {
 	p.answered = append(p.answered.without(v), v)
-	if p.answered.quorum(p.view.Panels) {
+	if p.enough(p.answered) {
 		p.eligible, p.lacking = p.answered, nil
 		p.enter(now, p.phase+1)
 	}

@@ -21,6 +21,16 @@ func (as answers) without(v panel.Voter) answers {
 	return as
 }
 
+// enough reports whether some answers are a quorum for this proposer. A voter that has left the cluster has stopped, and so counts as an empty disk's answer does.
+func (p *Proposer) enough(as answers) bool {
+	for _, v := range as.missing(p.view.Panels) {
+		if p.Removed(v) {
+			as = append(slices.Clip(as), panel.Voter{Site: v.Site, Relay: v.Relay})
+		}
+	}
+	return as.quorum(p.renewal.panelsOf(p.view))
+}
+
 // quorum reports whether they may speak for each of the panels.
 func (as answers) quorum(panels []panel.Panel) bool {
 	return len(panels) > 0 && !slices.ContainsFunc(panels, func(p panel.Panel) bool { return !as.quorumOf(p) })
@@ -29,23 +39,25 @@ func (as answers) quorum(panels []panel.Panel) bool {
 // quorumOf wants more than half of the weight, and half of it from voters that can be trusted to remember. One with another
 // copy has lost its disk. Any that has restarted may have an old one, and cannot tell, so the heaviest of those is not
 // counted either; unless every voter answers, since then no other can know more.
+// An only voter remembers without its disk, until it restarts. Package naming then doubts it in any case.
 func (as answers) quorumOf(p panel.Panel) bool {
 	var total, answered, remembering, doubted int
+	removed := false
 	for _, v := range p.Voters {
 		weight, i := p.Weight(v), as.index(v)
 		total += weight
 		if i < 0 {
 			continue
 		}
-		answered += weight
-		if as[i].Copy == v.Copy {
+		answered, removed = answered+weight, removed || as[i].Life == 0
+		if as[i].Copy == v.Copy || (len(p.Voters) == 1 && as[i].Life == v.Life) {
 			remembering += weight
 			if as[i].Life != v.Life {
 				doubted = max(doubted, weight)
 			}
 		}
 	}
-	if answered == total {
+	if answered == total && !removed {
 		doubted = 0
 	}
 	return 2*answered > total && 2*(remembering-doubted) >= total

@@ -84,7 +84,7 @@ func (c *court) voters() (all []panel.Voter) {
 }
 
 func (c *court) config(answered func(*panel.Answer)) Config {
-	return Config{Run: run, Asker: c.rand.Uint64(), Ask: func(site mesh.Site, q panel.Question) {
+	return Config{Run: run, Asker: c.rand.Uint64(), Removed: func(panel.Voter) bool { return false }, Ask: func(site mesh.Site, q panel.Question) {
 		c.mail = append(c.mail, func() {
 			if !c.silent.Has(site) {
 				a := c.relays[site].Answer(q)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -258,5 +259,17 @@ func TestAFinishedRunLeavesOnlyItsID(t *testing.T) {
 	a.Answer(ask(Close, 1, View{}))
 	if key := keyRun + run(1).key(); !slices.Equal(keysOf(disk.entries, "", ""), []string{keyPulled, key}) || len(disk.entries[key]) != 1 {
 		t.Errorf("it left %q", disk.entries)
+	}
+}
+
+func TestRunsThatHaveClosedNeverFillTheStore(t *testing.T) {
+	known.Issue(t, "relays-never-drop-a-run", "its store of runs is full")
+	a := NewAcceptor(0, 0, new(Memory), rand.New(rand.NewPCG(1, 2)))
+	a.Limit = 1000
+	for n := 1; n < 200; n++ {
+		if refusal := a.Answer(ask(Claim, n, View{})).Refusal; refusal != Granted {
+			t.Fatalf("run %d: %v", n, refusal)
+		}
+		a.Answer(ask(Close, n, View{}))
 	}
 }

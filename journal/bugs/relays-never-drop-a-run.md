@@ -1,0 +1,11 @@
+# Relays never drop a run
+
+**Found by** design.
+
+**Showed.** Each finished run keeps about 60 bytes at every relay. At 1 GiB, some 17 million runs, relays refuse new jobs and say so.
+
+**Cause.** That entry overrides any older record of the run, which a sleeping relay or an old disk may still hold, and stops a process that wakes however late.
+
+**Open.** Dropping it by age would take a timer for evidence. Dropping it once every relay has it fails with one old disk. Runs would need an order, so that one number could stand for all that ended before it.
+
+**Test.** `TestRunsThatHaveClosedNeverFillTheStore`.

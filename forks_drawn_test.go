@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	forkSeeds = flag.Uint64("fork-seeds", 60, "how many seeds TestDrawnLaunchesLeaveOneRun tries")
+	forkSeeds = flag.Uint64("fork-seeds", 200, "how many seeds TestDrawnLaunchesLeaveOneRun tries") // with no quorum for a claim, about 1 in 30 forks
 	firstFork = flag.Uint64("fork-first", 0, "the first of them")
 )
 
@@ -20,7 +20,7 @@ var (
 func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
 	count := *forkSeeds
 	if testing.Short() {
-		count /= 10
+		count /= 30
 	}
 	for seed := *firstFork; seed < *firstFork+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

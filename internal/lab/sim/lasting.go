@@ -60,10 +60,13 @@ func (w *world) letLaunchesPass(struck []int) {
 		return slices.ContainsFunc(j.members, func(m *machine) bool { return j.trainers[m] == nil || !j.trainers[m].core.Joined() })
 	}
 	for range operatorTime / time.Second {
-		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && slices.ContainsFunc(j.members, j.namesLackingRelays) }) {
+		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && w.mayLackClaim(j.sites()) }) {
 			return
 		}
 		w.run(time.Second)
+	}
+	if !slices.ContainsFunc(w.jobs, func(j *job) bool { return slices.ContainsFunc(j.members, j.namesLackingRelays) }) {
+		return
 	}
 	w.await(2*patience, w.flowsPending)
 	w.mendings++

@@ -35,7 +35,16 @@ _AFTER_A_JOIN = (
     "give all ranks the same after it, or set BRAID_GUARD=0"
 )
 _starts: weakref.WeakKeyDictionary[DistributedDataParallel, _start.Start] = weakref.WeakKeyDictionary()
+_wrappings: weakref.WeakKeyDictionary[DistributedDataParallel, _Wrapping] = weakref.WeakKeyDictionary()
 _models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
+
+
+class _Wrapping:
+    """What is the same at every rank as a model is wrapped. Each may later freeze other layers. A copy of a model has no number."""
+
+    def __init__(self, ddp: DistributedDataParallel, number: int | None = None) -> None:
+        self.name = f"model {number}"
+        self.trained = {name for name, parameter in ddp.module.named_parameters() if parameter.requires_grad}
 
 
 def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
@@ -46,7 +55,7 @@ def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
 def watch_new_models() -> None:
     torch.nn.modules.module.register_module_module_registration_hook(_adopt)
     _start.follow_loads()
-    _compat.ddp.after_each_broadcast(_compare_starts)
+    _compat.ddp.after_each_wrapping(_finish_wrapping)
     _compat.ddp.around_each_forward(_prepare_forward, _finish_forward)
     _compat.ddp.around_buffer_broadcasts(_broadcast_buffers)
     _compat.ddp.before_each_reduction(_expect_gradients)
@@ -66,11 +75,13 @@ def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
             _starts[parent] = _start.Start(child, parent.process_group.rank())
 
 
-def _compare_starts(ddp: DistributedDataParallel) -> None:
-    """Not of what a forward pass may write, which may differ between the sites' checkpoints of one iteration."""
-    if start := _starts.pop(ddp, None):
+def _finish_wrapping(ddp: DistributedDataParallel, has_broadcast: bool) -> None:
+    """Rows that max_norm has scaled are not compared, as they differ between the sites' checkpoints of one iteration."""
+    if (start := _starts.pop(ddp, None)) and has_broadcast:
         renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
-        start.compare(ddp.process_group, [(n, p) for n, p in named if p.requires_grad and id(p) not in renormed and n not in ddp.parameters_to_ignore])
+        start.compare(ddp.process_group, [(n, p) for n, p in named if id(p) not in renormed and n not in ddp.parameters_to_ignore])
+    if sync := _sync_of(ddp):
+        _wrappings[ddp] = _Wrapping(ddp, next(sync.model_numbers))
 
 
 def _check_builtin_hook(ddp: DistributedDataParallel, kind: Any) -> None:
@@ -83,6 +94,12 @@ def _model_of(ddp: Any) -> _Model | None:
     if isinstance(ddp, DistributedDataParallel) and _sync_of(ddp) and ddp not in _models:
         _models[ddp] = _Model(ddp)
     return _models.get(ddp) if isinstance(ddp, DistributedDataParallel) else None
+
+
+def weights_to_compare(ddp: Any) -> Named:
+    """Those that its backward passes compare, if it is a DDP model on one of Braid's groups."""
+    model = _model_of(ddp)
+    return model._compared() if model and model._watch.compares else []
 
 
 def _note_join(joinables: list[Any], entered: bool) -> None:
@@ -129,8 +146,6 @@ def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], Non
         sync.take_apart(broadcast)
     else:
         broadcast()
-    if ddp in _models:
-        _models[ddp].restart.unnamed.after_broadcast()
 
 
 @_compat.dynamo.untraced_hook
@@ -154,13 +169,14 @@ class _Model(Recoverer):
     def __init__(self, ddp: DistributedDataParallel) -> None:
         sync = _sync_of(ddp)
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
+        self._wrapping = _wrappings.get(ddp) or _Wrapping(ddp)
         self._watch = Watch(sync, 1, _weakly(self._compared))
         self.buckets = Buckets(ddp, sync, self._watch)
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._is_undone = False  # the calls of its last forward pass have been
-        self._passes = Passes(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings)
+        self._passes = Passes(sync, 1, _weakly(self._reduced), self.buckets.reorderings, self._wrapping.name)
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.autograd.NO_PASS  # that added to its gradients
@@ -171,10 +187,10 @@ class _Model(Recoverer):
         self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
         self._is_thorough = False  # this forward pass's writes are looked for in the values
         self._first_digests = WeakIdKeyDictionary()
-        for parameter in self._unhooked if self._watch.compares else []:
-            if self._may_differ(parameter):
+        for name, parameter in self._parameters() if self._watch.compares else []:
+            if name not in self._wrapping.trained or id(parameter) in self._written.embeddings:
                 self._first_digests[parameter] = digest(parameter)
-        self.restart = Restart(sync, [ddp.module], _weakly(self._kept_alike))
+        self.restart = Restart(sync, [ddp.module], _weakly(self._fixed_in_a_try))
         self._forecast = Forecast(sync.job, ddp.module.parameters())
         sync.recoverers.add(self)
 
@@ -220,6 +236,7 @@ class _Model(Recoverer):
         if not torch.is_grad_enabled():
             return
         ddp.process_group.reserve_for_this_thread()
+        ddp.process_group.has_unused_parameters |= ddp.find_unused_parameters
         self._in_iteration = True
         if self._may_restart:
             self._forget_unfinished_iteration(ddp)
@@ -238,7 +255,7 @@ class _Model(Recoverer):
         """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
 
         Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
-        So must they forget the order of a pass that has failed, which some may never have begun.
+        So must they forget the order of a pass that has failed, which some may never have begun, and some have left half way.
         """
         forget = not ddp.require_backward_grad_sync
         cleared = all(parameter.grad is None for _, parameter in self._parameters())
@@ -250,7 +267,7 @@ class _Model(Recoverer):
             self.buckets.forget_graph(ddp)
             forget = True
         else:
-            forget |= self.buckets.is_due and not self.buckets.has_order
+            forget |= not ddp.static_graph or (self.buckets.is_due and not self.buckets.has_order)
         if forget:
             self.buckets.forget(ddp)
             self._expects_gradients = False
@@ -290,8 +307,12 @@ class _Model(Recoverer):
         """Not the buffers, which each rank's forward pass changes in its own way."""
         return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
 
-    def _kept_alike(self) -> list[Tensor]:
-        return [parameter for _, parameter in self._parameters() if id(parameter) not in self._written.embeddings]
+    def _fixed_in_a_try(self) -> list[Tensor]:
+        """Those that DDP ignores too. An embedding's max_norm scales its rows alike in every try."""
+        return [parameter for parameter in self._module.parameters() if id(parameter) not in self._written.embeddings]
+
+    def _reduced(self) -> list[Tensor]:
+        return [p for name, p in self._parameters() if name in self._wrapping.trained and id(p) not in self._written.embeddings]
 
     def _version(self) -> int:
         """It grows when an optimizer changes the weights."""

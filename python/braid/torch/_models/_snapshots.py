@@ -1,4 +1,4 @@
-"""A model's weights and buffers as they were. Taking either makes the host wait for no device."""
+"""A model's weights as they were. Taking them makes the host wait for no device."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ import torch
 
 from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
+from .._compat.dynamo import untraced_hook
 from .._data._collectives import flatten
 from .._data._staging import raw
 from ._guard import word_sums
@@ -18,6 +19,7 @@ from ._spoilt import local
 Tensor = torch.Tensor
 
 
+@untraced_hook
 def _checksums(shard: Tensor) -> Tensor | np.int64:
     dense = shard.to_dense()
     if not dense.is_contiguous():  # the order of its memory takes no copy
@@ -26,49 +28,27 @@ def _checksums(shard: Tensor) -> Tensor | np.int64:
     if not flat.numel():
         return flat
     if flat.is_cpu and type(flat) is Tensor:  # six times as fast there
-        return np.int64(zlib.crc32(raw(flat).numpy().data))
+        return np.int64(zlib.crc32(np.from_dlpack(raw(flat)).data))  # numpy() would forbid resizing it
     return word_sums(flat)
 
 
 class Weights:
-    """Checksums of all the bits of those that are trained, since a write through .data leaves no other trace."""
+    """Checksums of all the bits of some parameters, since a write through .data leaves no other trace."""
 
     def __init__(self, parameters: Iterable[Tensor] = ()) -> None:
-        self._trained = [parameter for parameter in parameters if parameter.requires_grad and not parameter.is_meta]
-        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._trained}
+        self._parameters = [parameter for parameter in parameters if not parameter.is_meta]
+        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._parameters if parameter.requires_grad}
         self._sums = self._read()
 
     def were_written(self, parameters: Iterable[Tensor]) -> bool:
-        """Of these, which leave out any that a forward pass has since been found to write."""
-        return any(own_version_of(p) != self._versions[id(p)] for p in parameters if id(p) in self._versions)
+        """Whether these are other parameters, or one that is trained has been written in place."""
+        now = [parameter for parameter in parameters if not parameter.is_meta]
+        is_replaced = set(map(id, now)) != set(map(id, self._parameters))
+        return is_replaced or any(own_version_of(p) != self._versions[id(p)] for p in now if id(p) in self._versions)
 
     def differ(self) -> bool:
         return any(now.tolist() != old.tolist() for now, old in zip(self._read(), self._sums))
 
     @torch.no_grad()
     def _read(self) -> list[Tensor | np.int64]:
-        return [_checksums(local(full_precision(parameter))) for parameter in self._trained]
-
-
-class Buffers:
-    """A copy of the modules' own."""
-
-    def __init__(self, modules: Iterable[torch.nn.Module] = ()) -> None:
-        named = [(module, *pair) for module in modules for pair in module.named_buffers(recurse=False)]
-        dense = [(module, name, buffer) for module, name, buffer in named if buffer.layout == torch.strided]
-        self._copies = [(module, name, buffer, local(buffer.detach()).clone()) for module, name, buffer in dense]
-
-    def differ(self) -> bool:
-        return any(getattr(module, name) is not own or self._differs(own, old) for module, name, own, old in self._copies)
-
-    @torch.no_grad()
-    def put_back(self) -> None:
-        for module, name, buffer, before in self._copies:
-            setattr(module, name, buffer)  # a forward pass may have replaced it
-            if self._differs(buffer, before):
-                local(buffer).data.copy_(before)
-
-    @staticmethod
-    def _differs(buffer: Tensor, before: Tensor) -> bool:
-        now = local(buffer)
-        return not buffer.is_meta and now.shape == before.shape and not torch.equal(now, before.to(now.device))
+        return [_checksums(local(full_precision(parameter))) for parameter in self._parameters]

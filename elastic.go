@@ -241,12 +241,15 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 // Ask after every step, committed or aborted, once its results have been applied. Ask before [Job.CatchUp] too: a host
 // that has been left out keeps its part in reserve for the members, until they commit without it. It is false
 // while a sealed step has committed and [Step.Commit] has yet to say so.
+//
+// It is also true after the job's first commit. The founders' states are then compared, and
+// if their bytes differ, [Job.Begin] returns [ErrJobLost] from a round trip later.
 func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	elastic := j.core.Elastic()
-	if elastic == nil || !elastic.StateWanted(g.number) || j.committedUnheardLocked() {
+	if elastic == nil || !(elastic.StateWanted(g.number) || elastic.FirstStateWanted(g.number)) || j.committedUnheardLocked() {
 		return false
 	}
 	j.wanted[g.number] = elastic.Applied()
@@ -299,6 +302,7 @@ func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 			inTime = commits == elastic.Applied()
 			elastic.ShareState(g.number, commits, blob)
 		})
+		g.compareIfFirst(commits, state)
 	}
 	return inTime
 }

@@ -9,8 +9,9 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from .groups import Work, native_groups
+from .groups import Work, native_groups, wrap
 from .stack import callers
+from .trainers import WhenImported
 
 
 def calling_fsdp() -> Any:
@@ -35,6 +36,21 @@ def _calling(class_name: str) -> Any:
     return None
 
 
+def before_first_passes(prepare: Callable[[Any, Any], None]) -> None:
+    """Call it with each group of parameters, and the process group of its shards, as its root's first forward pass begins."""
+
+    def initialize(theirs: Callable[[Any], None], group: Any) -> None:
+        theirs(group)
+        prepare(group, getattr(group.mesh_info, "shard_process_group", None))
+
+    WhenImported("torch.distributed.fsdp._fully_shard._fsdp_param_group", lambda module: wrap(module.FSDPParamGroup, "lazy_init", initialize))
+
+
+def named_shards(group: Any) -> list[tuple[str, Any]]:
+    """The sharded parameters of what calling_fsdp() gives."""
+    return [(param._param_fqn, param.sharded_param) for param in group.fsdp_params]
+
+
 def is_taken_over(group: Any) -> bool:
     return "post_backward" in vars(group)
 
@@ -42,8 +58,9 @@ def is_taken_over(group: Any) -> bool:
 class Unit:
     """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
 
-    def __init__(self, group: Any, state: Any) -> None:
+    def __init__(self, group: Any, state: Any, model: torch.nn.Module) -> None:
         self._group, self._state = group, state
+        self.model = model  # that it was found in
         self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
         self.modules = state._modules
         self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
@@ -63,7 +80,7 @@ class Unit:
                 own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
                 groups.update({id(group): (group, state) for group in own if group is not None})
                 bare += [] if any(group is not None for group in own) else [module]
-        units = [cls(*pair) for pair in groups.values()]
+        units = [cls(*pair, model) for pair in groups.values()]
         for module in bare:
             inner = set(module.modules())
             for unit in [unit for unit in units if unit.modules[0] in inner][:1] or units[:1]:

@@ -116,6 +116,9 @@ func (r *Relay) makeOffers(ctx context.Context) (stop func()) {
 	})
 }
 
+// lookUpEvery is how often an offer checks that its relay's name has not moved.
+const lookUpEvery = 10 * time.Second
+
 // offer makes one offer, and returns once it has been taken.
 func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error {
 	conn, err := r.dial(ctx, peer, addr, secure.Offer)
@@ -126,7 +129,15 @@ func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error
 	probeOften(conn)
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	release := context.AfterFunc(r.duty.serving(), func() { conn.Close() })
+	unwatch := drive.Go(ctx, func(ctx context.Context) {
+		for drive.Sleep(ctx, lookUpEvery) == nil {
+			if secure.Left(ctx, addr, addrOf(conn.Socket().RemoteAddr()).Addr()) {
+				conn.Close()
+			}
+		}
+	})
 	purpose, err := conn.ReadByte()
+	unwatch()
 	stop()
 	release()
 	conn.Purpose = secure.Purpose(purpose)

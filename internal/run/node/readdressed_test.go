@@ -51,6 +51,21 @@ func TestARelayThatOnlyDialsOutFollowsOneWhoseOldProcessHangs(t *testing.T) {
 	lan := e.published().Sites[1].Relays[0].Addr
 	old := e.front("127.0.0.1:0", lan)
 	e.republish(func(c *config.Cluster) { c.Sites[1].Relays[0] = config.Relay{Addr: old.Addr().String(), LAN: lan} })
+	e.hangAndMove(old, func() {
+		e.republish(func(c *config.Cluster) { c.Sites[1].Relays[0] = config.Relay{Addr: e.reserve("relay-b-0")} })
+	})
+}
+
+func TestARelayThatOnlyDialsOutFollowsANameWhoseOldProcessHangs(t *testing.T) {
+	e := newEstate(t)
+	port, name := e.nameB(answer{addrs: []string{"127.0.0.2"}})
+	lan := "127.0.0.3:" + port
+	e.republish(func(c *config.Cluster) { c.Sites[1].Relays[0].LAN = lan })
+	e.hangAndMove(e.front("127.0.0.2:"+port, lan), func() { name.Store(&answer{addrs: []string{"127.0.0.3"}}) })
+}
+
+// hangAndMove starts site b's relay again after a move, while its old front holds an offer from site c.
+func (e *estate) hangAndMove(old *front, move func()) {
 	b, stop := e.start("relay-b-0")
 	c := e.run("relay-c-0")
 	e.until("the old process had a lane", rowSays(b, 2, isFresh))
@@ -58,7 +73,7 @@ func TestARelayThatOnlyDialsOutFollowsOneWhoseOldProcessHangs(t *testing.T) {
 	e.until("it held an offer", func() bool { return len(b.offers.of(c.Identity)) > 0 })
 	old.frozen.Store(true)
 	stop()
-	e.republish(func(c *config.Cluster) { c.Sites[1].Relays[0] = config.Relay{Addr: e.reserve("relay-b-0")} })
+	move()
 	moved, _ := e.start("relay-b-0")
 	e.until("the new process had a lane", rowSays(moved, 1, func(row *mesh.Row) bool { return row.Links[2].Up }))
 }

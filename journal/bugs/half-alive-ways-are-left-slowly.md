@@ -28,3 +28,7 @@ A sender cannot tell a lost acknowledgement from a lost chunk. The receiver can,
 | repeated apart, and not taken as round trips | 400 | 4% | none |
 
 It costs 128 bytes an acknowledgement while it lasts. **Test.** `TestAfterADuplicateALostAcknowledgementCostsNoResend`.
+
+## Still open
+
+Those 4% remain. `TestAWayThroughADamagingRelayIsLeftWithinSeconds` looks over many worlds, and is expected to fail.

@@ -1,0 +1,15 @@
+# Dials that waited flooded the link, and kept each other out
+
+**Showed.** 20,000 dials to a listener that had stopped accepting cut another stream from 2.3 to 0.3 MB/s. When two hosts each began 66,000 dials in an outage, none opened after it.
+
+**Found by** an independent check of streams.
+
+**Cause.** A refused dial was sent again every 100 ms. Dials had no window, so thousands timed out in the relay's queue, and their copies kept it full. And a host's own dials counted against its limit of 65,536 streams.
+
+**Fix.** Dials to one port that keep being refused take turns, one at a time, and each that gets in brings four more. Dials to a site have a window, by its path's capacity. The limit counts only streams that others have dialled.
+
+**Cost.** A burst of dials leaves at the path's rate: about 5,000 a round trip at 100 Mbit/s and 60 ms.
+
+**Test.** `TestDialsThatWaitLeaveTheLinkToOthers`, `TestAHostsOwnDialsKeepNoStreamOut`.
+
+**Tried in vain.** Taking turns alone left the other stream with nothing in the simulator, with as many resends as before: the dials timed out before they were ever refused.

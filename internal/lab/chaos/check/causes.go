@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -30,13 +31,30 @@ func (j *elasticJob) judgeSetbacks() {
 				j.violate(OnlyDelay, "%s was left out of the elastic job with no cause, at %s", e.Host.Site, e.At.Format(time.StampMilli))
 			}
 		case says("regrouped") && len(able) < len(j.spec.Sites()):
-		case says("forgotten") && j.spec.Grace > 0 && !slices.Contains(able, e.Host.Site):
+		case says("forgotten") && j.amongManyAborts(e.Step) && !slices.Contains(able, e.Host.Site):
 		case says("too few sites") && len(able) < j.spec.MinSites:
 		case says("requested") && j.askedToAbort(j.step(e.Step), e.Blamed):
 		default:
 			j.violate(OnlyDelay, "%s had no cause to abort: %s", j.name(j.step(e.Step)), e.Error)
 		}
 	}
+}
+
+// amongManyAborts reports whether a step is one of more than six in a row that did not commit. Only then may its cause be forgotten.
+func (j *elasticJob) amongManyAborts(number uint64) bool {
+	const mostReasons = 6
+	aborts := 0
+	for _, other := range slices.Sorted(maps.Keys(j.steps)) {
+		switch committed := j.steps[other].outcome == record.Committed; {
+		case committed && other > number:
+			return aborts > mostReasons
+		case committed:
+			aborts = 0
+		default:
+			aborts++
+		}
+	}
+	return aborts > mostReasons
 }
 
 func (j *elasticJob) askedToAbort(s *step, site string) bool {

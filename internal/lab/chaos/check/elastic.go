@@ -218,15 +218,18 @@ func (w *Watch) demandElastic() {
 	}
 }
 
-// goesOn reports whether a host is among most of the sites, which are all members and can talk, and may leave the rest out.
-// With a grace no record shows in time who is a member, and a broadcast needs its root, so only all the sites together must go on.
+// goesOn reports whether a host is among most of the members, which can talk, and may leave the rest out.
+// Those are taken to be all the sites, less any that it has heard of as late.
 func (w *Watch) goesOn(host record.Host) bool {
-	job := w.setup.Elastic
-	able := slices.DeleteFunc(w.world.sitesHeard(job, host), func(site string) bool {
+	job := *w.setup.Elastic
+	if members := w.seats[host]; members != nil {
+		job.Hosts = slices.DeleteFunc(slices.Clone(job.Hosts), func(h record.Host) bool { return !slices.Contains(members, h.Site) })
+	}
+	able := slices.DeleteFunc(w.world.sitesHeard(&job, host), func(site string) bool {
 		return slices.ContainsFunc(job.Hosts, func(h record.Host) bool { return h.Site == site && !w.seated[h] })
 	})
 	return slices.Contains(able, host.Site) && 2*len(able) > len(job.Sites()) && len(able) >= job.MinSites &&
-		(len(able) == len(job.Sites()) || (job.Grace == 0 && w.mayRegroup(job, host)))
+		(len(able) == len(w.setup.Elastic.Sites()) || w.mayRegroup(&job, host))
 }
 
 // observeElastic follows which hosts are members, and what they have paid.
@@ -240,18 +243,29 @@ func (w *Watch) observeElastic(e record.Event) {
 	case e.Job != job.Name:
 	case e.Kind == record.Left || e.Kind == record.Behind:
 		w.seated[e.Host] = false
-		for _, host := range job.Hosts {
-			if !w.goesOn(host) {
-				delete(w.owed, debt{host, aCommit, job.Name})
-			}
-		}
+		w.forgiveElastic()
+	case e.Kind == record.Seats:
+		w.seats[e.Host] = e.Members
+		w.forgiveElastic()
+	case e.Kind == record.Finished && e.Outcome == record.Aborted && w.lacksRoot(e):
+		delete(w.owed, debt{e.Host, aCommit, job.Name})
 	case e.Kind == record.Finished && e.Outcome == record.Committed:
 		w.seated[e.Host] = slices.Contains(e.Members, e.Host.Site) && !w.replaying(e)
 		if w.fresh[member{e.Job, e.Host}] && len(e.Members) == len(job.Sites()) && w.seated[e.Host] {
 			delete(w.owed, debt{e.Host, aWholeCommit, job.Name})
 		}
 	case e.Kind == record.Entered:
+		w.noteRoots(e)
 		w.highest[e.Host] = [2]uint64{w.highest[e.Host][1], max(w.highest[e.Host][1], e.Step+1)}
+	}
+}
+
+// forgiveElastic drops the debts of hosts that are no longer bound to go on.
+func (w *Watch) forgiveElastic() {
+	for _, host := range w.setup.Elastic.Hosts {
+		if !w.goesOn(host) {
+			delete(w.owed, debt{host, aCommit, w.setup.Elastic.Name})
+		}
 	}
 }
 

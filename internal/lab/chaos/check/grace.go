@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
@@ -33,6 +34,27 @@ func (j *elasticJob) findLateness() {
 			if at.Sub(s.enteredAt) >= j.spec.Grace/2 {
 				j.absences[host.Site] = append(j.absences[host.Site], absence{s.enteredAt, at})
 			}
+		}
+	}
+}
+
+// lacksRoot reports whether a new step has aborted because it has a broadcast from a site that is away. That is all that it can do.
+func (w *Watch) lacksRoot(e record.Event) bool {
+	job := w.setup.Elastic
+	return w.fresh[member{e.Job, e.Host}] && strings.Contains(e.Error, ": regrouped") &&
+		w.roots[root{e.Commits, e.Blamed}] && !slices.Contains(w.world.sitesHeard(job, e.Host), e.Blamed)
+}
+
+// root is a site that broadcasts in the step after so many commits.
+type root struct {
+	commits uint64
+	site    string
+}
+
+func (w *Watch) noteRoots(e record.Event) {
+	for _, op := range e.Ops {
+		if op.Kind == record.Broadcast {
+			w.roots[root{e.Commits, w.setup.Elastic.Sites()[op.Root]}] = true
 		}
 	}
 }

@@ -39,7 +39,9 @@ type Watch struct {
 
 	// In the elastic job.
 	seated  map[record.Host]bool      // was a member in its last commit, and has not been seen to leave
+	seats   map[record.Host][]string  // with a grace, the members that it last heard of
 	highest map[record.Host][2]uint64 // one more than the highest step that it had entered before its last, and with it
+	roots   map[root]bool
 }
 
 type member struct {
@@ -67,7 +69,7 @@ func NewWatch(setup *record.Setup) *Watch {
 		setup: setup, world: world{setup: setup}, owed: map[debt]bool{},
 		open: map[member]bool{}, latest: map[member]record.Event{}, joining: map[member]bool{},
 		fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
-		seated: map[record.Host]bool{}, highest: map[record.Host][2]uint64{},
+		seated: map[record.Host]bool{}, seats: map[record.Host][]string{}, highest: map[record.Host][2]uint64{}, roots: map[root]bool{},
 	}
 }
 

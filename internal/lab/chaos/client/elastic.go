@@ -49,6 +49,11 @@ func (t *elasticTrainer) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if t.spec.Grace > 0 {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go t.recordSeats(watching)
+	}
 	for {
 		leave, err := t.step(ctx)
 		if errors.Is(err, braid.ErrExcluded) {
@@ -65,6 +70,17 @@ func (t *elasticTrainer) run(ctx context.Context) (err error) {
 		if leave {
 			t.add(record.Event{Kind: record.Left, Job: t.spec.Name})
 			return t.job.Close()
+		}
+	}
+}
+
+// recordSeats says who the members are whenever that changes. No call tells a late site that it has been left out of the open step.
+func (t *elasticTrainer) recordSeats(ctx context.Context) {
+	var recorded []string
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if members := t.job.Members(); !slices.Equal(members, recorded) {
+			recorded = members
+			t.add(record.Event{Kind: record.Seats, Job: t.spec.Name, Members: members})
 		}
 	}
 }

@@ -42,6 +42,7 @@ const (
 	Left     Kind = "left"      // Host is about to close it, and will join again
 	Behind   Kind = "behind"    // Host is not a member, and is about to catch up
 	CaughtUp Kind = "caught up" // Commits, and in Ops each group's state as Output
+	Seats    Kind = "seats"     // with a grace, Host has heard that the job now has these Members
 )
 
 // Outcome is how a step ended at one host.

@@ -71,6 +71,34 @@ var hooks = []hook{
 			d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 		}`},
 	{file: "host/commit/elastic.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
+	{file: "host/commit/ledger.go", at: "f := h[i].fault", after: `
+		if plant.On(plant.ForgottenCause) && f.exists() {
+			f = Fault{Cause: Forgotten}
+		}`},
+	{file: "host/commit/reform.go", at: "at := r.spentAt()", before: `if plant.On(plant.LostUnvoted) && m.inView() && m.quorumLost(m.gone(m.view)) {
+			m.failure = lost
+		}
+		`},
+	{file: "host/succession/proposer.go", at: "func (p *Proposer) Wiped() bool {", after: `
+		for _, required := range p.view.Panels {
+			for _, v := range required.Voters {
+				if saved := p.answered.saved(); plant.On(plant.LostByOneDisk) && saved.index(v) >= 0 && saved[saved.index(v)].Copy != v.Copy {
+					return true
+				}
+			}
+		}`},
+	{file: "host/commit/assembly.go", at: "func (a *assembly) silent() mesh.SiteSet {", after: `
+		if plant.On(plant.GraceHang) {
+			return 0
+		}`},
+	{file: "host/commit/grace.go", at: "grace := d.host.cfg.Grace", after: `
+		if plant.On(plant.ShortGrace) {
+			grace /= 10
+		}
+		if plant.On(plant.GraceHang) && a.audible != a.all {
+			grace = 0
+		}`},
+	{file: "host/collective/grace.go", at: "e.applied != l.Commits", after: " || plant.On(plant.LateFetch)"},
 	{file: "host/commit/round.go", at: "r.wakeAt(r.turnAt)", after: `
 		if plant.On(plant.NoQuorum) && r.parts[r.site].voted && (unanimous || complained || d.audible != d.all) {
 			return Fault{}, true
@@ -78,6 +106,10 @@ var hooks = []hook{
 	{file: "host/stream/receive.go", at: "s.makeReady(p)", before: `if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
 			in.read += uint64(len(p.data))
 			p.data = nil
+		}
+		`},
+	{file: "host/transport/peer.go", at: "alive := echo == p.challenge", before: `if plant.On(plant.YoungerStops) && p.isFormer(pkt.From) && dismissed == 0 {
+			t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, 0, false, p.incarnation))
 		}
 		`},
 	{file: "proto/wire/packet.go", at: "p.Payload = body[packetHeader+NonceSize:]", after: `

@@ -18,19 +18,28 @@ const (
 	RelayBitFlip Bug = "relay-bit-flip" // a relay alters what it forwards
 	NoQuorum     Bug = "no-quorum"      // a site commits without waiting for a quorum
 	WrongTree    Bug = "wrong-tree"     // members disagree on a slice's tree
+	LostUnvoted  Bug = "lost-unvoted"   // the job is lost when most first hosts restart, though a survivor had not voted
 
 	// In elastic jobs.
-	TwoMemberships Bug = "two-memberships" // a site leaves out those it cannot hear, with no majority
-	ExcludedInput  Bug = "excluded-input"  // a result is kept though one of its sites has been left out
-	StaleInput     Bug = "stale-input"     // a site that is admitted again to an open step gives its old input
-	EarlyVote      Bug = "early-vote"      // a site that is admitted votes before it has caught up
-	LostJob        Bug = "lost-job"        // the job is lost whenever a site is left out
-	FalseSilence   Bug = "false-silence"   // a site that is heard is left out as silent
+	TwoMemberships Bug = "two-memberships"  // a site leaves out those it cannot hear, with no majority
+	ExcludedInput  Bug = "excluded-input"   // a result is kept though one of its sites has been left out
+	StaleInput     Bug = "stale-input"      // a site that is admitted again to an open step gives its old input
+	EarlyVote      Bug = "early-vote"       // a site that is admitted votes before it has caught up
+	LostJob        Bug = "lost-job"         // the job is lost whenever a site is left out
+	FalseSilence   Bug = "false-silence"    // a site that is heard is left out as silent
+	ForgottenCause Bug = "forgotten-cause"  // every abort's cause is said to be forgotten, in a fixed job too
+	LostByOneDisk  Bug = "lost-by-one-disk" // a job is lost when it must change its view and any voter has lost its disk, in a fixed job too
+
+	// With a grace.
+	GraceHang  Bug = "grace-hang"  // a site that is silent is waited for
+	ShortGrace Bug = "short-grace" // a late site gets a tenth of its grace
+	LateFetch  Bug = "late-fetch"  // a late site loses its state
 
 	// Where old processes wake.
-	StaleView Bug = "stale-view" // relays go back to an old view, which so gets a second successor
-	NoFence   Bug = "no-fence"   // founders do not end the last run
-	NoCheck   Bug = "no-check"   // a site votes before its relays have said that the run is open
+	StaleView    Bug = "stale-view"    // relays go back to an old view, which so gets a second successor
+	NoFence      Bug = "no-fence"      // founders do not end the last run
+	NoCheck      Bug = "no-check"      // a site votes before its relays have said that the run is open
+	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
 	// UncheckedBitFlip is RelayBitFlip, as endpoints would see it if they did not check tags.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"

@@ -31,6 +31,7 @@ type troubles struct {
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
+	gaveUp   time.Duration // it was late, and a caller gave up its step
 	cutOff   time.Duration // all its relays were failing, or a host's way to them, or one of its links
 	relays   time.Duration // one of its relays, or the way to them, was failing
 
@@ -56,7 +57,7 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, cutOff: never, frozen: never}}, n),
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, gaveUp: never, relays: never, cutOff: never, frozen: never}}, n),
 		epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
@@ -191,7 +192,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 		outlasted := is.number == was.number+2 && was.sites.Has(t.site) && j.cfg.MinSites <= 1
 		for _, site := range (was.sites &^ is.sites).Sites() {
 			last := is.sites == 0 && (!outlasted || site == t.site) // those are never given up for mere silence
-			if !j.lostState(p, site) && !was.usurped.Has(site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
+			if !j.lostState(p, site) && !j.forfeited(p, site) && !was.usurped.Has(site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
 		}
@@ -220,12 +221,20 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	}
 	members := latest.elastic.Members()
 	beheaded := j.beheaded(p, members)
-	if j.world.mayHaveLostCopies(members, p.pace.steady()) && j.mustChangeView(p, members) {
+	if j.world.disksExplainLoss(j.panels, j.cfg, members, p.pace, j.someHostAway(p, members)) {
 		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
 		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
 	}
+}
+
+// someHostAway reports whether a member's host has been down, or its site cut off from the others, since the job ran steadily.
+func (j *elasticJob) someHostAway(p *past, members mesh.SiteSet) bool {
+	return slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
+		s := &j.troubles.sites[site]
+		return j.lostState(p, site) || (members.Len() > 1 && max(s.frozen, s.cutOff) > p.pace.steady())
+	})
 }
 
 // beheaded counts the members whose first hosts have been without the state.
@@ -275,8 +284,6 @@ func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 		return s.asked.Has(f.Site)
 	case commit.Late, commit.Silent:
 		return s.expired
-	case commit.Forgotten:
-		return true
 	case commit.Regrouped:
 		always, ever, changed := p.membersSince(s.changesFrom)
 		// Hosts that use no result early may have begun to sum without a silent site, while one of its own has used one.

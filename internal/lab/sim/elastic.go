@@ -38,6 +38,7 @@ type elasticJob struct {
 	trainers      map[*machine]*elasticTrainer
 	pasts         map[uint64]*past // by founding
 	troubles      troubles
+	panels        panels
 	tally         Result
 	ended         bool         // it has been whole again since the faults
 	abortedReplay mesh.SiteSet // whose callers have, and so put their own site behind, until it next takes part in a commit
@@ -68,7 +69,8 @@ type stepStory struct {
 	changesFrom       time.Duration // earlier, if a host began it before it had heard of a change of members
 	asked, roots      mesh.SiteSet
 	expired, observed bool
-	cause             commit.Fault // that has been found true
+	cause             commit.Fault      // that has been found true
+	informed          []*elasticTrainer // the first hosts that have been told it
 }
 
 func (p *past) step(number uint64) *stepStory { return p.steps[number] }
@@ -80,7 +82,7 @@ type committedStep struct {
 
 func (w *world) addElasticJob(cfg collective.JobConfig, t training, founders, stateSize int) *elasticJob {
 	j := &elasticJob{world: w, cfg: cfg, training: t, listed: founders, stateSize: stateSize,
-		trainers: map[*machine]*elasticTrainer{}, pasts: map[uint64]*past{}}
+		trainers: map[*machine]*elasticTrainer{}, pasts: map[uint64]*past{}, panels: panels{}}
 	for _, hosts := range cfg.Hosts {
 		var machines []*machine
 		for _, h := range hosts {
@@ -304,10 +306,15 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 		j.world.violate("two memberships or outcomes: step %d aborted at %v, but has committed", step, a.trainer.process)
 	}
 	// A reason that was true when the first host heard it stays so, though the site has been mended since.
-	if story := p.step(step); (f.Cause == 0 || story.cause != f) && !j.abortHasCause(p, step, f) {
+	switch story := p.step(step); {
+	case f.Cause == commit.Forgotten && j.mayForget(a.trainer, step):
+	case (f.Cause == 0 || story.cause != f) && !j.abortHasCause(p, step, f):
 		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
-	} else {
+	default:
 		story.cause = f
+		if a.trainer.place == 0 {
+			story.informed = append(story.informed, a.trainer)
+		}
 	}
 	p.aborted[step] = true
 	j.tally.Aborts++

@@ -102,7 +102,7 @@ func (t *elasticTrainer) work() {
 		if t.core.Ledger().Settled() {
 			t.close()
 		}
-	case errors.Is(err, commit.ErrReplaced) && (!t.job.onDuty(t) || t.world.passesForOlder(t.process)):
+	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
 		t.world.logf("%v: %v", t.process, err)
 		t.leave(closeTime)
 	case errors.Is(err, commit.ErrSecond) && t.job.mayYield(t):

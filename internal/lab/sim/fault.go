@@ -18,6 +18,7 @@ func (w *world) fault(format string, args ...any) {
 func (w *world) kill(m *machine) {
 	if m.running() {
 		w.fault("%v is killed", m)
+		w.readPanels(m)
 		m.process.dead = true
 		for _, closed := range m.process.onKill {
 			closed()
@@ -32,6 +33,7 @@ func (w *world) kill(m *machine) {
 func (w *world) powerOff(m *machine) {
 	if m.running() {
 		w.fault("%v loses power", m)
+		w.readPanels(m)
 		m.process.dead, m.dark = true, true
 		m.disk.load(m.disk.synced)
 		for _, vanished := range m.process.onDark {

@@ -112,6 +112,11 @@ func (j *elasticJob) judgeFetch(t *elasticTrainer) {
 func (a *elasticAttempt) noteForfeit() {
 	t, j := a.trainer, a.trainer.job
 	if j.cfg.Grace > 0 && !a.step.Replayed() && !t.elastic.Members().Has(t.site) {
-		j.troubles.sites[t.site].lost = j.world.now
+		j.troubles.sites[t.site].gaveUp = j.world.now
 	}
+}
+
+// forfeited reports whether that has happened since the site last had the state. It excuses the loss of that seat, and nothing else.
+func (j *elasticJob) forfeited(p *past, site mesh.Site) bool {
+	return j.troubles.sites[site].gaveUp >= p.proven[site]
 }

@@ -36,6 +36,8 @@ type job struct {
 	aborted  int                        // outcomes, at all hosts together
 	fetched  int
 	pace     pace
+	panels   panels
+	lost     bool // for a cause, and it has not begun again
 }
 
 // record is what every host has done with one step number, and seen of it.
@@ -47,12 +49,13 @@ type record struct {
 	witnesses []*process
 	voters    []*process // if it committed
 
-	requested, expired, mistaken bool
+	requested         mesh.SiteSet
+	expired, mistaken bool
 }
 
 func (w *world) addJob(cfg collective.JobConfig, t training, target uint64) *job {
 	j := &job{world: w, cfg: cfg, training: t, target: target, trainers: make(map[*machine]*trainer),
-		steps: make(map[uint64]*record), ops: make(map[[2]uint64][]*operation)}
+		steps: make(map[uint64]*record), ops: make(map[[2]uint64][]*operation), panels: panels{}}
 	for _, h := range slices.Concat(cfg.Hosts...) {
 		j.members = append(j.members, w.hostAt[h.Site][h.ID])
 	}
@@ -87,11 +90,6 @@ func (j *job) sites() (sites mesh.SiteSet) {
 		sites = sites.With(m.site)
 	}
 	return sites
-}
-
-// mayBeLost reports whether most delegates have restarted, or most copies have gone and some host has restarted or the cluster has no other site.
-func (j *job) mayBeLost() bool {
-	return j.mostDelegatesRestarted() || ((j.someHostRestarted() || len(j.world.relays) == 1) && j.world.mayHaveLostCopies(j.sites(), j.pace.steady()))
 }
 
 func (j *job) someHostRestarted() bool {
@@ -136,17 +134,6 @@ func (j *job) record(step uint64) *record {
 	return j.steps[step]
 }
 
-// mostDelegatesRestarted reports whether more than half of the delegates have restarted.
-func (j *job) mostDelegatesRestarted() bool {
-	restarted := 0
-	for _, hosts := range j.cfg.Hosts {
-		if m := j.world.hostAt[hosts[0].Site][hosts[0].ID]; m.lives > 1 || !m.running() {
-			restarted++
-		}
-	}
-	return 2*restarted > len(j.cfg.Hosts)
-}
-
 // forgotten reports whether the job may use a step's number again. A job's past
 // ends only when every host has restarted, and none is left that took part in the step.
 func (j *job) forgotten(r *record) bool {
@@ -165,6 +152,7 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 		}
 		r.witnesses, r.voters, r.first = nil, nil, w.now
 	}
+	j.lost = j.lost && (len(r.witnesses) > 0 || !o.Committed)
 	r.outcome, r.commits, r.witnesses = o, commits, append(r.witnesses, p)
 	if o.Committed {
 		if commits > j.commits {
@@ -180,31 +168,28 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 		return
 	}
 	j.aborted++
-	if !j.justified(r, o.Fault) {
+	if !j.justified(step, o.Fault) {
 		w.violate("%v: step %d aborted at %v for no reason: site %d: %v", j, step, p, o.Fault.Site, o.Fault)
 	}
 }
 
-// justified reports whether an abort's cause has really occurred. A host that
-// lags is told only the latest of the causes that it missed, so any step's will do.
-func (j *job) justified(own *record, f commit.Fault) bool {
-	happened := func(what func(*record) bool) bool {
-		for _, r := range j.steps {
-			if r.first >= own.first && what(r) {
-				return true
-			}
-		}
-		return what(own)
-	}
-	switch f.Cause {
+// justified reports whether an abort's cause has really occurred.
+func (j *job) justified(step uint64, f commit.Fault) bool {
+	switch r := j.record(step); f.Cause {
 	case commit.Restarted:
 		return slices.ContainsFunc(j.members, func(m *machine) bool { return m.site == f.Site && m.lives > 1 })
 	case commit.Requested:
-		return happened(func(r *record) bool { return r.requested })
+		return r.requested.Has(f.Site)
 	case commit.Mismatch, commit.Diverged:
-		return happened(func(r *record) bool { return r.mistaken })
+		return r.mistaken
+	case commit.Silent:
+		return j.world.faults > 0 || r.expired
+	case commit.Late:
+		return r.expired
+	case commit.Forgotten:
+		return j.mayForget(step)
 	}
-	return j.world.faults > 0 || happened(func(r *record) bool { return r.expired })
+	return false
 }
 
 // rejoined judges what a new process has been told of the job's past.

@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +39,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.EarlyVote:        "voted before it had caught up",
 		plant.LostJob:          "the job was lost with no cause",
 		plant.FalseSilence:     "left out with no cause",
+		plant.LostUnvoted:      "was lost with no cause",
+		plant.LostByOneDisk:    "was lost with no cause",
+		plant.ForgottenCause:   "for no reason.*forgotten",
+		plant.GraceHang:        "no step commits while site . is away",
+		plant.ShortGrace:       "left out with no cause",
+		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late",
+		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
 		plant.StaleView:        "two histories",
 		plant.NoFence:          "two runs",
 		plant.NoCheck:          "two runs",
@@ -51,29 +57,49 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.EncoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
 		plant.DecoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
 	} {
-		t.Run(string(bug), func(t *testing.T) {
-			seeds, failures := "TestSeeds", "20"
-			if slices.Contains([]plant.Bug{plant.TwoMemberships, plant.ExcludedInput, plant.EarlyVote, plant.LostJob, plant.FalseSilence}, bug) {
-				seeds = "TestElasticSeeds"
-			}
-			if slices.Contains([]plant.Bug{plant.StaleView, plant.NoFence, plant.NoCheck}, bug) {
-				seeds, failures = "TestLaunchSeeds", "1"
-			}
-			where := "seed "
-			if bug == plant.StaleInput { // it shows in only one seed of some hundreds
-				seeds, where = "GivesItsNewInput", "input_test.go"
-			}
-			cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict, "-failures", failures)
-			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
-			out, err := cmd.CombinedOutput()
-			found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)
-			if err == nil || found == nil {
-				t.Fatalf("not caught:\n%s", out)
-			}
-			if strings.Contains(verdict, "check of the sum") && bytes.Contains(out, []byte("wrong result")) {
-				t.Errorf("it was caught, but not every time:\n%s", out)
-			}
-			t.Logf("%s\n%s", found, regexp.MustCompile("[0-9]+ seeds from 1, [0-9]+ failed").Find(out))
-		})
+		for _, seeds := range familiesOf(bug) {
+			t.Run(string(bug)+"/"+seeds, func(t *testing.T) {
+				failures := "1"
+				if strings.Contains(verdict, "check of the sum") {
+					failures = "20"
+				}
+				where := "seed "
+				if bug == plant.StaleInput {
+					where = "input_test.go"
+				}
+				cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict, "-failures", failures)
+				cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
+				out, err := cmd.CombinedOutput()
+				found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)
+				if err == nil || found == nil {
+					t.Fatalf("not caught:\n%s", out)
+				}
+				if strings.Contains(verdict, "check of the sum") && bytes.Contains(out, []byte("wrong result")) {
+					t.Errorf("it was caught, but not every time:\n%s", out)
+				}
+				t.Logf("%s\n%s", found, regexp.MustCompile("[0-9]+ seeds from 1, [0-9]+ failed").Find(out))
+			})
+		}
 	}
+}
+
+// familiesOf returns the tests that must each catch a bug.
+func familiesOf(bug plant.Bug) []string {
+	switch bug {
+	case plant.TwoMemberships, plant.ExcludedInput, plant.EarlyVote, plant.LostJob, plant.FalseSilence:
+		return []string{"TestElasticSeeds"}
+	case plant.StaleView, plant.NoFence, plant.NoCheck:
+		return []string{"TestLaunchSeeds"}
+	case plant.StaleInput: // it shows in only one seed of some hundreds
+		return []string{"GivesItsNewInput"}
+	case plant.LostByOneDisk, plant.ForgottenCause:
+		return []string{"TestSeeds", "TestElasticSeeds"}
+	case plant.ShortGrace, plant.LateFetch:
+		return []string{"TestGraceSeeds"}
+	case plant.GraceHang:
+		return []string{"TestAwaySeeds"}
+	case plant.YoungerStops:
+		return []string{"TestSuccessionSeeds", "TestLaunchSeeds"}
+	}
+	return []string{"TestSeeds"}
 }

@@ -150,17 +150,13 @@ func (j *elasticJob) moveHost() func() {
 	return func() {}
 }
 
-// passesForOlder reports whether peers cannot tell that a process is younger than one that it replaces. A leap of its clock
-// looks like a pause, and launches may follow each other faster than a hello travels.
+// helloTime is the longest that a hello takes, with the wait for its turn.
+const helloTime = time.Second
+
+// passesForOlder reports whether peers cannot tell that a process is younger than one that it replaces, because
+// it was launched sooner after that than a hello travels. Only one of the two may be stopped.
 func (w *world) passesForOlder(p *process) bool {
-	var ghosts []*machine
-	var doubt time.Duration
-	if w.elastic != nil {
-		ghosts = w.elastic.ghosts
-	} else if w.name != nil {
-		ghosts, doubt = w.name.ghosts, time.Second
-	}
-	return !p.scrapped && slices.ContainsFunc(ghosts, func(m *machine) bool {
-		return m.host() == p.machine.host() && m.process != nil && p.started-p.leapt-doubt < m.process.started
+	return w.name != nil && !p.scrapped && slices.ContainsFunc(w.name.ghosts, func(m *machine) bool {
+		return m.host() == p.machine.host() && m.process != nil && p.started-helloTime < m.process.started && !m.process.host.core.Replaced()
 	})
 }

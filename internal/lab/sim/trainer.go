@@ -92,9 +92,10 @@ func (t *trainer) work() {
 	}
 	if err := ledger.Err(); err != nil && !t.lost {
 		t.lost = true
-		if !errors.Is(err, commit.ErrLost) || !j.mayBeLost() {
-			w.violate("%v failed at %v, with most delegates still in their first life: %v", j, t.process, err)
+		if !errors.Is(err, commit.ErrLost) {
+			w.violate("%v failed at %v: %v", j, t.process, err)
 		}
+		j.judgeLoss(t)
 	}
 	if !t.joined && t.core.Joined() {
 		t.joined = true
@@ -167,7 +168,7 @@ func (t *trainer) begin(s *collective.Step) {
 	}
 	if !w.calm && w.chance(j.aborts) {
 		a.after(w.between(0, 500*time.Millisecond), func() {
-			a.record.requested = true
+			a.record.requested = a.record.requested.With(t.site)
 			s.Abort(t.now(), "the loss is not a number")
 		})
 	}

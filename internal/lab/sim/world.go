@@ -19,7 +19,8 @@
 //	elastic.go, elastic_trainer.go       the same, as members change
 //	causes.go                            and that each bad outcome of that has a cause
 //	history.go, launch.go                one history for each run, and one run for each name
-//	voters.go, operator.go               when a job may wait for relays, or be lost with their disks
+//	voters.go, operator.go               when a job may wait for relays
+//	losses.go, reasons.go                when it may be lost, or an abort's cause forgotten
 //	settle.go                            promises 3 and 4, and leaks
 //
 // random.go draws a cluster, a workload and faults from a seed, and lasting.go faults that are never mended.

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// A job may be lost with its first hosts or with its voters' disks, and only as promises 2 and 5 say.
+
+// panels has the latest record that any disk has held of each of a job's runs.
+type panels map[panel.RunID]panel.Record
+
+// look asks a copy of a relay's disk.
+func (m *machine) look(q panel.Question) panel.Answer {
+	copied := m.disk.cached
+	q.Verb = panel.Look
+	return panel.NewAcceptor(m.site, uint8(m.id), &copied, rand.New(rand.NewPCG(0, 0))).Answer(q)
+}
+
+// readPanels is called whenever a machine stops, since only then can it lose its disk.
+func (w *world) readPanels(stopping *machine) {
+	if stopping.role != relayRole {
+		return
+	}
+	for _, j := range w.jobs {
+		j.panels.read(w, j.cfg)
+	}
+	if j := w.elastic; j != nil {
+		j.panels.read(w, j.cfg)
+	}
+}
+
+func (p panels) read(w *world, cfg collective.JobConfig) {
+	q := panel.Question{Ticket: panel.Ticket{Name: xxh3.HashString(cfg.Name)}}
+	for _, hosts := range cfg.Hosts {
+		q.View.Firsts = append(q.View.Firsts, hosts[0])
+	}
+	for _, m := range slices.Concat(w.relayAt...) {
+		for _, r := range m.look(q).Records {
+			known := p[r.Run]
+			if stamp := r.View.Stamp(); stamp.After(known.View.Stamp()) || (stamp == known.View.Stamp() && r.Accepted.After(known.Accepted)) {
+				p[r.Run] = r
+			}
+		}
+	}
+}
+
+// wiped returns the largest share of the job's latest panels whose relays have come back without their copies of the run.
+func (p panels) wiped(w *world, cfg collective.JobConfig) (share float64) {
+	p.read(w, cfg)
+	for run, r := range p {
+		for _, latest := range slices.Concat(r.View.Panels, r.Successor.Panels) {
+			var gone, all int
+			for _, v := range latest.Voters {
+				all += latest.Weight(v)
+				if m := w.relayAt[v.Site][v.Relay]; m.vitals.spoilt > 0 && !m.holds(run, v.Copy) {
+					gone += latest.Weight(v)
+				}
+			}
+			share = max(share, float64(gone)/float64(all))
+		}
+	}
+	return share
+}
+
+func (m *machine) holds(run panel.RunID, id uint64) bool {
+	return id != 0 && m.look(panel.Question{Ticket: panel.Ticket{Run: run}}).Voter.Copy == id
+}
+
+// disksExplainLoss reports whether over half of a job's panel have lost their disks while a host was down, or every relay in a cluster of one site.
+// Both the panel that the job had and one that it should have had must say so: it could otherwise excuse itself, by choosing too few voters.
+func (w *world) disksExplainLoss(p panels, cfg collective.JobConfig, sites mesh.SiteSet, commits pace, hostDown bool) bool {
+	if !w.mayHaveLostCopies(sites, commits.steady()) {
+		return false
+	}
+	share := p.wiped(w, cfg)
+	return (hostDown && share > 0.5) || (len(w.relayAt) == 1 && share == 1)
+}
+
+// judgeLoss takes in that a host has been told that the job is lost. The others are told in their turn.
+func (j *job) judgeLoss(t *trainer) {
+	if !j.lost && !j.mayBeLost() {
+		j.world.violate("%v was lost with no cause at %v", j, t.process)
+	}
+	j.lost = true
+}
+
+func (j *job) mayBeLost() bool {
+	return j.outcomeIsUnknowable() || j.world.disksExplainLoss(j.panels, j.cfg, j.sites(), j.pace, j.someHostRestarted())
+}
+
+// outcomeIsUnknowable reports whether most first hosts have restarted and have yet to join again, and every other site had voted.
+func (j *job) outcomeIsUnknowable() bool {
+	restarted := 0
+	for _, hosts := range j.cfg.Hosts {
+		first := j.trainers[j.world.hostAt[hosts[0].Site][hosts[0].ID]]
+		switch {
+		case first == nil:
+			return false
+		case first.dead || (!first.joined && first.lives > 1):
+			restarted++
+		case !j.siteVoted(first):
+			return false
+		}
+	}
+	return 2*restarted > len(j.cfg.Hosts)
+}
+
+// siteVoted reports whether all of a site's hosts have voted on its first host's open step.
+func (j *job) siteVoted(first *trainer) bool {
+	return first.attempt != nil && !slices.ContainsFunc(j.members, func(m *machine) bool {
+		a := first.attempt.record.attempts[m]
+		return m.site == first.site && (a == nil || !a.voted())
+	})
+}

@@ -26,6 +26,8 @@ PLANTS = {
     "excluded-input": "members_results",
     "false-silence": "left_out_for_a_cause",
     "wrong-tree": "aborts_have_a_cause",
+    "short-grace": "late_by_the_grace",
+    "late-fetch": "late_sites_hold_up_nothing",
 }
 
 
@@ -48,6 +50,10 @@ def run(out, options):
             elif options.plant == "false-silence":
                 episodes.demand()
                 time.sleep(20)  # with no fault, which would be an excuse
+            elif options.plant in ("short-grace", "late-fetch"):
+                episodes.demand()
+                episodes.episode_a_site_is_late()
+                episodes.demand()
             elif options.plant:  # these need no more to show themselves
                 episodes.demand()
                 episodes.episode_relays_killed()

@@ -1,5 +1,6 @@
 """Bouts of overlapping faults. A run has each once, in an order and with victims that its seed draws."""
 
+import json
 import signal
 import time
 
@@ -200,6 +201,17 @@ class Episodes:
             hold_file.unlink()
             self.demand_members(time.time(), [site for site in work.SITES if site != away])
             self.heal()
+
+    def episode_a_site_is_late(self) -> None:
+        """Once within the grace, and once far beyond it. Neither is recorded as a fault, so neither excuses anything else."""
+        time.sleep(members.AFTERMATH)
+        self.demand_members(time.time(), work.SITES)
+        now = max(e["iteration"] for e in self.reader.read() if e["event"] == "sent" and e["job"] == work.GRACED)
+        site, draft = self.site(), self.cluster.hold_file("draft")
+        draft.write_text(json.dumps({now + 4: work.GRACE / 2, now + 6: 5 * work.GRACE}))
+        late_file = draft.rename(self.cluster.hold_file("late", site))
+        self.wait(lambda events: any((e["event"], e.get("job"), e.get("site")) == ("sent", work.GRACED, site) and e["iteration"] > now + 6 for e in events))
+        late_file.unlink()
 
     # Faults that stop someone. They are lifted on a timer.
 

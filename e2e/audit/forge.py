@@ -32,6 +32,12 @@ def with_other_inputs(job):
     return lambda events: [{**e, "nonce": 1} if like("sent", job=job, iteration=3, site="north")(e) else e for e in events]
 
 
+def made_punctual(events: list[dict]) -> list[dict]:
+    """Have each late rank begin its step when it began to dawdle."""
+    due = {(e["process"], e["iteration"]): e["t"] for e in events if e["event"] == "dawdles"}
+    return [{**e, "t": due.get((e["process"], e["iteration"]), e["t"])} if e["event"] == "sent" else e for e in events]
+
+
 SYNC_COMMIT = like("end", job="sync", outcome="committed")
 SYNC_ABORT = like("end", job="sync", outcome="aborted")
 FORWARDED = like("read", carrier="forward", way="out", clean=True)
@@ -63,6 +69,9 @@ FORGERIES = [
     ("members_abort_for_a_cause", edit(like("got"), lambda e: {"why": "the check of the sum failed"})),
     ("members_abort_for_a_cause", drop(like("fault"))),
     ("left_out_for_a_cause", drop(like("fault"))),
+    ("late_by_the_grace", made_punctual),
+    ("late_sites_hold_up_nothing", lambda events: [{**e, "members": work.SITES} if like("got", job=work.GRACED)(e) else e for e in events]),
+    ("late_sites_hold_up_nothing", drop(lambda e: like("got", job=work.GRACED)(e) and e["site"] not in e.get("members", ()))),
     ("most_sites_go_on", drop(like("got", site="east"))),
 ]
 

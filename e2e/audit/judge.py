@@ -279,6 +279,7 @@ RULES = [
     "majority_decides", "lost_by_all_or_none", "new_streams_go_direct",
     "aborts_have_a_cause", "right_exceptions", "deaths_are_seen", "catching_up", "progress", "controller_resumes",
     "one_membership", "members_results", "one_state", "members_abort_for_a_cause", "left_out_for_a_cause", "most_sites_go_on",
+    "late_by_the_grace", "late_sites_hold_up_nothing",
 ]  # fmt: skip
 
 

@@ -5,24 +5,27 @@ Its state is a digest of every result so far, so a site that replays a step wron
 
 import contextlib
 import hashlib
+import json
 import os
+import pathlib
 import random
 import signal
 import sys
+import time
 
 import braid
 import numpy as np
 import work
 
 
-def attempt(job, inputs, record, hold_file):
+def attempt(job, inputs, record, hold_file, looks):
     """Take one step, and return how it ended. If the file exists, give the inputs but never the vote."""
     outs = [values.copy() for values in inputs]
     try:
         try:
             with job.step() as step:
                 handles = [step.all_reduce(out, op, out=out) for out, op in zip(outs, ("sum", "avg"))]
-                if random.random() < 0.2:  # then a change of members must abort the step
+                if random.random() < looks:  # then a change of members must abort the step
                     handles[0].wait()
                 if os.path.exists(hold_file):
                     withhold(handles, record)
@@ -49,7 +52,14 @@ def resolved(job):
             return "committed" if job.resolve() else "aborted"
 
 
-def take_steps(job, record, hold_file):
+def dawdle(job: braid.Job, record: work.Record, late_file: pathlib.Path) -> None:
+    """Be late, if the file gives this iteration some seconds."""
+    if late_file.exists() and (seconds := json.loads(late_file.read_text()).get(str(job.commits))):
+        record("dawdles", iteration=job.commits, seconds=seconds)
+        time.sleep(seconds)
+
+
+def take_steps(job, record, hold_file, late_file):
     state = bytes(32)
     while True:
         if job.behind:
@@ -58,10 +68,12 @@ def take_steps(job, record, hold_file):
             state = whole[:32]
             record("caught_up", iteration=job.commits, intact=whole == work.padded(state))
         job.timeout = work.PATIENCE
+        if late_file:
+            dawdle(job, record, late_file)
         iteration, nonce = job.commits, random.getrandbits(32)
         inputs = work.member_operands(iteration, nonce)
         record("sent", iteration=iteration, nonce=nonce, state=state.hex())
-        end, outs = attempt(job, inputs, record, hold_file)
+        end, outs = attempt(job, inputs, record, hold_file, 0 if late_file else 0.2)  # a late site that looks loses its state
         if end["outcome"] == "committed":
             state = hashlib.sha256(state + b"".join(out.tobytes() for out in outs)).digest()
             end |= {"members": sorted(job.members), "results": [work.summary(out) for out in outs]}
@@ -78,8 +90,9 @@ def main(directory, codec):
     record("start")
     hosts = {site: [0, 1] for site in work.SITES}
     try:
-        job = braid.join(codec, hosts=hosts, codec=codec, weights=work.WEIGHTS, min_sites=work.MIN_SITES[codec])
-        take_steps(job, record, f"{directory}/hold-{codec}-{site}-{host}")
+        grace, late_file = ({"grace": work.GRACE}, pathlib.Path(directory, f"hold-late-{site}")) if codec == work.GRACED else ({}, None)
+        job = braid.join(codec, hosts=hosts, codec=codec, weights=work.WEIGHTS, min_sites=work.MIN_SITES[codec], **grace)
+        take_steps(job, record, f"{directory}/hold-{codec}-{site}-{host}", late_file)
     except Exception as error:
         record("raised", kind=type(error).__name__, why=str(error))
         raise

@@ -2,6 +2,8 @@
 
 import collections
 import functools
+import math
+from collections.abc import Iterator
 
 import numpy as np
 import work
@@ -11,6 +13,7 @@ STEPS = {"int8": 254, "int4": 14}
 BLOCK = 32  # elements that share a scale
 LEAST_ROUNDED = 4096  # bytes
 AFTERMATH = 5  # seconds for which traffic may still be held up once a fault has been undone
+NEWS = 1  # seconds from when a rank begins a step until the other sites have heard that it waits for it
 
 
 def debts(events, since, sites=work.SITES):
@@ -135,11 +138,36 @@ class Rules:
     def left_out_for_a_cause(self):
         for (job, _), (first, *_) in self.commits.items():
             for site in set(work.SITES) - set(first["members"]):
-                if not self.troubled(job, site, first["t"]):
+                if job != work.GRACED and not self.troubled(job, site, first["t"]):
                     yield f"no fault explains why {site} took no part", first
         for e in self.of["got"]:
             if e["outcome"] == "excluded" and not self.troubled(e["job"], e["site"], e["t"]):
                 yield "no fault explains this exclusion", e
+
+    def late_by_the_grace(self) -> Iterator[tuple[str, dict]]:
+        """A member that no fault has touched is left out only if it began the step about a grace after enough others."""
+        begun = {(e["iteration"], e["site"]): e["t"] for e in self.of["sent"] if e["job"] == work.GRACED}
+        earliest = {(e["iteration"], e["site"]): e["t"] for e in reversed(self.of["sent"]) if e["job"] == work.GRACED}
+        for (job, iteration), (first, *_) in self.commits.items():
+            if job != work.GRACED:
+                continue
+            before = self.commits.get((job, iteration - 1), [{"members": work.SITES}])[0]["members"]
+            enough = sorted(earliest.get((iteration, site), math.inf) for site in work.SITES)[work.MIN_SITES[job] - 1]
+            for site in set(before) - set(first["members"]):
+                waited = min(begun.get((iteration, site), math.inf) + NEWS, first["t"]) - enough
+                if waited < work.GRACE and not self.troubled(job, site, first["t"]):
+                    yield f"{site} was left out within its grace", first
+
+    def late_sites_hold_up_nothing(self) -> Iterator[tuple[str, dict]]:
+        """A step commits without a site that is several graces late, which then replays it and fetches no state."""
+        for e in self.of["dawdles"]:
+            if any(self.troubled(e["job"], site, e["t"] + e["seconds"]) for site in work.SITES):
+                continue
+            ends = self.commits.get((e["job"], e["iteration"]), [])
+            if e["seconds"] > 2 * work.GRACE and (not ends or e["site"] in ends[0]["members"]):
+                yield "the step waited beyond the grace", e
+            if not any(end["process"] == e["process"] for end in ends):
+                yield "a site that was only late did not get the step's results", e
 
     def members_abort_for_a_cause(self):
         sent = {e["nonce"]: e["t"] for e in self.of["sent"]}

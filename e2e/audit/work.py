@@ -13,7 +13,8 @@ PATIENCE = 12  # seconds; also how long a client waits for a step before it asks
 HANG = 60  # seconds after which progress that is owed counts as a hang, as in docs/promises.md
 DDP_ELEMENTS = 50_000
 FLOATS = 2  # which of a step's three all-reduces is of floats; the others are of small whole numbers
-MIN_SITES = {"lossless": 2, "int8": 3, "int4": 2}  # of each elastic job, which is named after its codec
+MIN_SITES = {"lossless": 2, "int8": 3, "int4": 2, "raw": 3}  # of each elastic job, which is named after its codec
+GRACED, GRACE = "raw", 4  # the one that has a grace, and its seconds
 WEIGHTS = dict(zip(SITES, (1, 2, 3, 7)))
 
 

@@ -54,6 +54,9 @@ func (p panels) read(w *world, cfg collective.JobConfig) {
 // wiped returns the largest share of the job's latest panels whose relays have come back without their copies of the run.
 func (p panels) wiped(w *world, cfg collective.JobConfig) (share float64) {
 	p.read(w, cfg)
+	if len(p) == 0 { // relays had the run only in memory
+		return 1
+	}
 	for run, r := range p {
 		for _, latest := range slices.Concat(r.View.Panels, r.Successor.Panels) {
 			var gone, all int
@@ -76,11 +79,15 @@ func (m *machine) holds(run panel.RunID, id uint64) bool {
 // disksExplainLoss reports whether over half of a job's panel have lost their disks while a host was down, or every relay in a cluster of one site.
 // Both the panel that the job had and one that it should have had must say so: it could otherwise excuse itself, by choosing too few voters.
 func (w *world) disksExplainLoss(p panels, cfg collective.JobConfig, sites mesh.SiteSet, commits pace, hostDown bool) bool {
+	if w.onlyRelayRestarted(commits.steady()) {
+		return true
+	}
 	if !w.mayHaveLostCopies(sites, commits.steady()) {
 		return false
 	}
 	share := p.wiped(w, cfg)
-	return (hostDown && share > 0.5) || (len(w.relayAt) == 1 && share == 1)
+	sound := func(m *machine) bool { return m.vitals.spoilt == 0 }
+	return (hostDown && share > 0.5) || (len(w.relayAt) == 1 && share == 1 && !slices.ContainsFunc(w.relayAt[0], sound))
 }
 
 // judgeLoss takes in that a host has been told that the job is lost. The others are told in their turn.

@@ -304,7 +304,7 @@ def verdict(events):
     broken = []
     for rule in RULES:
         violations = list(getattr(judge, rule)())
-        print(f"  {rule:<26}{f'BROKEN {len(violations)} times' if violations else 'kept'}")
+        print(f"  {rule:<28}{f'BROKEN {len(violations)} times' if violations else 'kept'}")
         for what, event in violations[:3]:
             print(f"      {what}: { {k: v for k, v in event.items() if k != 'results'} }")
         broken += [rule] * bool(violations)

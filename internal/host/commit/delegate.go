@@ -24,6 +24,8 @@ type delegate struct {
 	grace       graceClock
 	hopelessAt  time.Time // since when the round has seemed so
 
+	outnumberedAt time.Time // see giveUp
+
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
 	// So others' silence, or lateness, counts only since it has been in touch with a quorum without a break.
 	inTouchSince, inTouchAt time.Time
@@ -37,7 +39,8 @@ type delegate struct {
 	founding                  *naming.Founding
 	awaited                   Fault // why a founder waits, if it does
 
-	wounds wounds // what it tells its hosts
+	wounds   wounds                  // what it tells its hosts
+	reserves map[mesh.Host]time.Time // see noteReserve
 
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat
@@ -70,8 +73,7 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, later) {
 		return true
 	}
-	e.heedFence()
-	if e.failure != healthy {
+	if v.fenced || e.failure != healthy {
 		return false
 	}
 	v.required = v.stamp.Newest

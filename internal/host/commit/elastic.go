@@ -57,10 +57,14 @@ type Elastic struct {
 	trial      trial
 	site       siteNews
 	held       uint64    // see Held
+	reserve    uint64    // one more than the commits in the state that it kept when it was left out
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
+
+	missed    chronicle // the steps that were decided while it was late
+	reachedAt time.Time // since when it has known of a fence, and had a path to every member
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -121,7 +125,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e}
+		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}}
 		e.delegate.founding = naming.NewFounding(cfg.naming(asFounder), cfg.Firsts, e.delegate.vacant)
 	}
 	return e
@@ -138,6 +142,7 @@ func (e *Elastic) Tick(now time.Time) {
 	e.heedFence()
 	e.callRivals()
 	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
+	e.missed.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -443,6 +448,9 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.meetContender(from, n)
 	}
 	p.noteEnded(from, n)
+	if e.delegate != nil {
+		e.delegate.noteReserve(from, n)
+	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
 		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.news())
@@ -562,6 +570,9 @@ func (e *Elastic) adopt(next record) {
 		e.history.extend(was.next, next.steps)
 		e.decided = next.steps.next
 	}
+	if e.standing.late {
+		e.missed.extend(was.next, next.steps)
+	}
 	if e.delegate != nil {
 		e.delegate.beginRound()
 		if seat.delegate == e.post.incarnation {
@@ -599,13 +610,14 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 	e.standing, e.site, e.post.claim.established = standing{}, siteNews{}, false
 	if !e.lapse(seated) {
 		e.exclusions++
+		e.reserve = e.Commits() + 1
 	}
 	e.post.renew()
 }
 
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
-	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present}
+	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve()}
 }
 
 // tellDelegate sends a plain host's state to its delegate.

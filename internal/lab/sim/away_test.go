@@ -36,6 +36,7 @@ func runAway(seed uint64, log io.Writer) (Result, error) {
 		}
 		return dawdle(t)
 	}
+	w.logf("%+v, %+v", j.cfg, j.training)
 	w.boot(time.Millisecond)
 	j.warmUp()
 	w.calm = false

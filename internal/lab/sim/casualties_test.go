@@ -88,7 +88,7 @@ func (j *elasticJob) withdrawAt(m *machine) {
 	t.after(0, func() {
 		if t.attempt == nil && t.past != nil && !t.leaving {
 			j.world.fault("%v withdraws", m)
-			j.troubles.sites[m.site].lost = j.world.now
+			j.noteLost(m.site, t.place)
 			t.elastic.Withdraw(t.now())
 		}
 	})

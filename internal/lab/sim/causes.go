@@ -25,6 +25,7 @@ const (
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
+	places map[[2]int]time.Duration // by site and place: its host was without the state
 	epochs map[*process]time.Time
 }
 
@@ -58,7 +59,7 @@ func (j *elasticJob) patience() time.Duration {
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
 	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, gaveUp: never, relays: never, cutOff: never, frozen: never}}, n),
-		epochs: map[*process]time.Time{}}
+		places: map[[2]int]time.Duration{}, epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
 	}
@@ -103,7 +104,7 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 	now, stopped := j.world.now, time.Duration(0)
 	for place, m := range hosts {
 		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
-			s.lost = now
+			j.noteLost(m.site, place)
 			if place == 0 {
 				s.beheaded = now
 			}
@@ -120,6 +121,11 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 	} else if s.frozenFor >= j.patience()/2 {
 		s.frozen, s.frozenFor = now, j.patience()/2
 	}
+}
+
+// noteLost takes in that a host is without the state.
+func (j *elasticJob) noteLost(site mesh.Site, place int) {
+	j.troubles.sites[site].lost, j.troubles.places[[2]int{int(site), place}] = j.world.now, j.world.now
 }
 
 // jumped returns how far a process's clock has jumped since the last call. To the process that is a pause.
@@ -203,46 +209,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	}
 }
 
-// judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
-// So it may if most of its voters have lost their disks.
-func (j *elasticJob) judgeLoss(t *elasticTrainer) {
-	p := t.past
-	if p == nil || p.lost {
-		return
-	}
-	p.lost = true
-	j.inspect(0)
-	// A change that only the dead had heard of is forgotten.
-	latest := t
-	for _, m := range slices.Concat(j.posts...) {
-		if other := j.trainers[m]; other != nil && other.past == p && !other.dead && !other.closed && other.elastic.Changes() > latest.elastic.Changes() {
-			latest = other
-		}
-	}
-	members := latest.elastic.Members()
-	beheaded := j.beheaded(p, members)
-	if j.world.disksExplainLoss(j.panels, j.cfg, members, p.pace, j.someHostAway(p, members)) {
-		return
-	}
-	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
-		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
-	}
-}
-
-// someHostAway reports whether a member's host has been down, or its site cut off from the others, since the job ran steadily.
-func (j *elasticJob) someHostAway(p *past, members mesh.SiteSet) bool {
-	return slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
-		s := &j.troubles.sites[site]
-		return j.lostState(p, site) || (members.Len() > 1 && max(s.frozen, s.cutOff) > p.pace.steady())
-	})
-}
-
-// beheaded counts the members whose first hosts have been without the state.
-func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
-	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
-}
-
-// lostMostFirstHosts reports whether that is so of any members that there have been since the last commit. The rest then abort the open step.
+// lostMostFirstHosts reports whether most first hosts have been without the state, of any members that there have been since the last commit. The rest then abort the open step.
 func (j *elasticJob) lostMostFirstHosts(p *past) bool {
 	since := slices.Max(append(pace{never}, p.pace...))
 	for _, m := range slices.Backward(p.memberships) {

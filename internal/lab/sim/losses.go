@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -124,5 +125,73 @@ func (j *job) siteVoted(first *trainer) bool {
 	return first.attempt != nil && !slices.ContainsFunc(j.members, func(m *machine) bool {
 		a := first.attempt.record.attempts[m]
 		return m.site == first.site && (a == nil || !a.voted())
+	})
+}
+
+// judgeLoss takes in that a host has been told that the elastic job is lost.
+func (j *elasticJob) judgeLoss(t *elasticTrainer) {
+	p := t.past
+	if p == nil || p.lost {
+		return
+	}
+	p.lost = true
+	j.inspect(0)
+	members := j.lastMembers(t)
+	if !j.outcomeIsUnknowable(p, members) && !j.stateIsGone(p, members) &&
+		!j.world.disksExplainLoss(j.panels, j.cfg, members, p.pace, j.someHostAway(p, members)) {
+		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
+	}
+}
+
+// lastMembers returns the last that a lost job had. A change that only the dead had heard of is forgotten.
+func (j *elasticJob) lastMembers(t *elasticTrainer) mesh.SiteSet {
+	p, latest := t.past, t
+	for _, m := range slices.Concat(j.posts...) {
+		if other := j.trainers[m]; other != nil && other.past == p && !other.dead && !other.closed && other.elastic.Changes() > latest.elastic.Changes() {
+			latest = other
+		}
+	}
+	members := latest.elastic.Members()
+	for _, m := range slices.Backward(p.memberships) {
+		members = cmp.Or(members, m.sites)
+	}
+	return members
+}
+
+// keptState reports whether the host that has a group at a site has done so throughout.
+func (j *elasticJob) keptState(p *past, site mesh.Site, group int) bool {
+	lost, ever := j.troubles.places[[2]int{int(site), group % len(j.posts[site])}]
+	return (!ever || lost < p.proven[site]) && !j.abortedReplay.Has(site) && !j.forfeited(p, site)
+}
+
+// outcomeIsUnknowable reports whether most members have lost their first hosts, and all the rest had voted since the last commit.
+func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
+	survivors := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return !j.keptState(p, site, 0) })
+	return 2*len(survivors) < members.Len() && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
+		a := j.trainers[j.posts[site][0]].attempt
+		return a == nil || j.sealedAt(p, a.step.Number(), site, false) > j.world.now
+	})
+}
+
+// stateIsGone reports whether no member has its first host, or some group's state is neither at a member nor at a site that was in the last commit.
+func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
+	const dealt = 6 // groups, after which those of sites with up to three hosts come round together
+	keepers := members
+	for group := range dealt {
+		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, group) }) {
+			return true
+		}
+		if len(p.commits) > 0 {
+			keepers |= p.commits[len(p.commits)-1].members
+		}
+	}
+	return false
+}
+
+// someHostAway reports whether a member's host has been down, or its site cut off from the others, since the job ran steadily.
+func (j *elasticJob) someHostAway(p *past, members mesh.SiteSet) bool {
+	return slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
+		s := &j.troubles.sites[site]
+		return j.lostState(p, site) || (members.Len() > 1 && max(s.frozen, s.cutOff) > p.pace.steady())
 	})
 }

@@ -82,6 +82,9 @@ func (j *elasticJob) missedGrace(p *past, site mesh.Site, members mesh.SiteSet) 
 	if j.cfg.Grace == 0 || members.Len() <= fewest || len(p.commits) == 0 {
 		return false
 	}
+	if j.troubles.sites[site].frozenFor >= j.cfg.Grace { // a host that stops after its seal holds up the step's next run
+		return true
+	}
 	for step := range p.steps {
 		var sealed []time.Duration
 		for _, other := range members.Sites() {

@@ -134,7 +134,7 @@ func (a *assembly) suspect() Fault {
 			if !f.exists() {
 				suspect = s.fault(m.seat.Hosts[0])
 			}
-		} else if worst == finished && f.Cause == Silent { // its hosts have voted, and it waits for relays
+		} else if worst == finished && f.Cause == Silent && suspect.Cause != Silent { // it waits for relays, and the first knows best
 			suspect = f
 		}
 	}

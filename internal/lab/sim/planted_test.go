@@ -69,9 +69,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				}
 				cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict, "-failures", failures)
 				if bug == plant.LostByOneDisk { // it shows in one seed of some hundreds, so the usual ones could miss it
-				cmd.Args = append(cmd.Args, "-seeds", "5000")
-			}
-			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
+					cmd.Args = append(cmd.Args, "-seeds", "5000")
+				}
+				cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 				out, err := cmd.CombinedOutput()
 				found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)
 				if err == nil || found == nil {

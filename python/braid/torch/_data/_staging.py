@@ -24,6 +24,11 @@ _PORTABLE = 1  # cudaHostRegisterPortable: the pages are pinned for every GPU
 _pinned: dict[int, int] = {}  # bytes, by address
 
 
+def local(tensor: Any) -> Tensor:
+    """This rank's shard of it."""
+    return tensor.to_local() if hasattr(tensor, "to_local") else tensor
+
+
 def raw(tensor: Tensor) -> Tensor:
     """A contiguous tensor's bytes, which every backend can move whatever its dtype."""
     return tensor.as_strided((tensor.numel(),), (1,)).view(torch.uint8)
@@ -38,6 +43,12 @@ def _extent(tensor: Tensor) -> range:
     last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride()))
     length = (last + 1) * tensor.element_size() if tensor.numel() else 0
     return range(tensor.data_ptr(), tensor.data_ptr() + length)
+
+
+def is_freed(tensor: Tensor) -> bool:
+    """Whether its storage has been resized, and no longer holds it."""
+    storage = tensor.untyped_storage()
+    return bool(tensor.numel()) and tensor.storage_offset() * tensor.element_size() + len(_extent(tensor)) > storage.nbytes()
 
 
 def overlap(some: Iterable[range], others: Sequence[range]) -> bool:

@@ -146,3 +146,35 @@ These remain looser.
 | A flipped bit in a sealed packet's addresses is no longer looked for in `wire` | Its key binds them, which `keyring` tests |
 
 As strict, or stricter: the bit flipped in a host, the planted `unchecked-bit-flip`, the overlay's tampering, the error after a commit, the counts of shared steps, the fixture that waits for agents, and three expected failures that now must pass.
+
+## When the judges were held to the promises again
+
+Each easing above that could hide a bug was compared with its promise. Where a row below differs from one above, this one is current.
+
+| What was excused | What is demanded now | Seen to fail with |
+| --- | --- | --- |
+| With a grace, chaos owed nothing unless every site was able | Most members commit. Clients record each change of members, since a late site is told nothing. A step whose broadcast's root is away must abort for that | `grace-hang` in `braid lab chaos --grace --seed 12 --episodes 1`; forged records in `TestAJobWithAGraceOwesProgressWhileASiteIsAway` |
+| The simulator's seeds of a grace brought every host back before they demanded anything | `TestAwaySeeds` demands ten commits while one site is away and another is often late | `grace-hang` |
+| Any *forgotten* abort of an elastic job; in chaos, any at a troubled site under a grace | More than six aborts in a row, and a fault. The simulator also wants them to differ, and for an elastic job that no first host which knows can be reached | `forgotten-cause`; a forged record. On `ba4460d8`'s rules, grace seed 35 and late-root seeds 8 and 14 |
+| Any abort of a fixed job once there had been a fault, but for four causes; and those by any later step's cause | *Late* needs that step's deadline, *requested* that step and site, and a cause that no caller gives is refused | `forgotten-cause` |
+| A fixed job's loss, if most first hosts had ever restarted | They have yet to join again, and every other site had voted | `lost-unvoted` |
+| An elastic job's loss, if each member had lost any host, or most their first | No member has its first host; or nobody has some group's state; or most first hosts have gone and all the rest had sealed the step | `lost-job`, `lost-by-one-disk` |
+| A loss, for any panel that the job can have had (`mayHaveLostCopies`) | Also over half of the latest panel that the disks show. In a cluster of one site with no host down, every relay | `lost-by-one-disk` |
+| A wait, for any restarted relay (`mayLackWitness`) | It is the only one that is well | no planted bug |
+| After a late site gave up a step, any abort for too few sites, and a loss (`7231ae70`) | It explains the loss of that site's seat and state, and no abort | no planted bug of its own |
+| A process that is dismissed after its clock has leapt, or along with its rival (`passesForOlder`) | Only one that was launched within a second of a rival which has not been dismissed | `younger-stops` |
+| Any resends of an object (`7534fbf0`) | The first bound, at the first size | Two receivers a site: [an expected failure](bugs/second-receiver-costs-headers.md) |
+| The audit had no job with a grace | `late_by_the_grace`, `late_sites_hold_up_nothing` | `short-grace`, `late-fetch`; three forged records |
+
+The first forms of these judges were wrong twice. In seed 738 the only disk was never writable, so no disk showed a panel. And twelve casualty seeds failed because a host that withdraws was not counted as having lost its own part.
+
+One judge became wider. In away seed 20 a host sealed its step and was paused, and the step's second run waited a whole grace for it. The judge went only by first seals, and now counts such a pause as lateness.
+
+These remain looser than the promises.
+
+| What | Why |
+| --- | --- |
+| The simulator's operator mends a relay for a launch in a cluster of three, even if the other two have met it; and for a relaunch, even if a relay saw the old run end | Not done. `TestOneDeadRelayOfFourStopsNoLaunchAndNoRelaunchAfterACrash` and `TestTwoOfThreeRelaysServeALaunchOnlyWhileNeitherHasRestarted` demand both |
+| A wait for relays is judged by any panel that the job can have had | Not done. The job must name those relays, and go on once they are mended |
+| The simulator does not check which site a *late* or *silent* abort names | Chaos and the commit protocol's own tests do |
+| Chaos takes a site for late after half of its grace | Real processes need the rest for news to travel. The simulator allows 350 ms, and the audit one second of four |

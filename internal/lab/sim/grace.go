@@ -119,7 +119,7 @@ func (a *elasticAttempt) noteForfeit() {
 	}
 }
 
-// forfeited reports whether that has happened since the site last had the state. It excuses the loss of that seat, and nothing else.
+// forfeited reports whether that has happened since the site last had the state. It explains the loss of its seat and state, and no abort.
 func (j *elasticJob) forfeited(p *past, site mesh.Site) bool {
 	return j.troubles.sites[site].gaveUp >= p.proven[site]
 }

@@ -39,6 +39,8 @@ const (
 	maxConnections = 4096
 	// lastCall is how long a tunnel goes on accepting once the forwarder finishes.
 	lastCall = 100 * time.Millisecond
+	// redialEvery is how often a far host is tried while its forwarder is stopping or starting.
+	redialEvery = 200 * time.Millisecond
 )
 
 var (
@@ -215,19 +217,41 @@ func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, e
 		}
 	})
 	defer stopLooking()
-	stream, err := f.endpoint.Dial(ctx, via.String())
-	if err != nil {
-		return nil, fmt.Errorf("reach the forwarder at %s: %w", tunnel.Via, cmp.Or(context.Cause(ctx), err))
+	stream, err := f.call(ctx, via, tunnel.To)
+	if isUnanswered(err) {
+		f.log.Warn("waiting for the far host's forwarder", "via", tunnel.Via, "err", err)
 	}
-	spare := context.AfterFunc(ctx, stream.Abort)
-	err = ask(stream, tunnel.To)
+	// None of the program's data has been sent yet. Two forwarders that are both finishing must not wait for each other.
+	for isUnanswered(err) && f.finishing.Err() == nil && drive.Sleep(ctx, redialEvery) == nil {
+		stream, err = f.call(ctx, via, tunnel.To)
+	}
 	stopLooking()
-	spare()
-	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+	if err == nil && ctx.Err() != nil {
 		stream.Abort()
+	}
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return nil, fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
 	}
 	return stream, nil
+}
+
+// call asks the far forwarder, once, to connect to a destination.
+func (f *Forwarder) call(ctx context.Context, via braid.Addr, to string) (*braid.Conn, error) {
+	stream, err := f.endpoint.Dial(ctx, via.String())
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, stream.Abort)()
+	if err := ask(stream, to); err != nil {
+		stream.Abort()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// isUnanswered reports whether a call found no forwarder, or one that stopped or died before it had answered.
+func isUnanswered(err error) bool {
+	return errors.Is(err, braid.ErrRefused) || errors.Is(err, braid.ErrReset)
 }
 
 // watch returns a reason to stop waiting for the far end, or nil when ctx ends.
@@ -261,6 +285,10 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		return fmt.Errorf("read the destination: %w", err)
 	}
 	tcp, err := f.dial(f.finishing, stream.RemoteAddr(), to)
+	if err != nil && f.finishing.Err() != nil {
+		stream.Abort() // a refusal would be final, and the next forwarder can connect
+		return err
+	}
 	if err != nil {
 		writeText(stream, err.Error()) // the refusal stands whether or not it is heard
 		stream.Close()

@@ -43,6 +43,7 @@ const (
 
 	hasAll  = 1
 	hasOnly = 2 // plus the bytes that it has: it wanted the rest, which is lost
+	hasNone = 1 // in a reset: no program accepted the stream, so even what was acknowledged is lost
 
 	headSize = wire.MessageOverhead + 25
 )
@@ -68,6 +69,8 @@ type Mux struct {
 	swept     time.Time
 	mourned   time.Time
 	lost      map[mesh.Host]bool // see Lost
+	// The IDs of streams that are closed and delivered, but may still wait in the far listener's backlog. The far end's next word settles each.
+	unaccepted map[uint64]mesh.Host
 
 	send    sendPool
 	receive receivePool
@@ -81,7 +84,7 @@ type opening struct {
 // New returns a mux, and makes it t's handler for streams.
 func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
-		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool)}
+		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool), unaccepted: make(map[uint64]mesh.Host)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	m.send.borrowedBy = make(map[mesh.Host]int)
 	t.Handle(transport.TypeStream, m)
@@ -147,7 +150,7 @@ func (l *Listener) Close(now time.Time) {
 		l.closed = true
 		delete(l.mux.listeners, l.port)
 		for s := l.Accept(); s != nil; s = l.Accept() {
-			s.Abandon(now) // nobody has refused its bytes, so a writer that has closed must hear that they are lost
+			s.reset(now, hasNone) // nobody has refused its bytes, so a writer that has closed must hear that they are lost
 		}
 		l.Notify()
 	}
@@ -215,6 +218,15 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 	if kind == kindOpen {
 		return m.open(now, opening{from, id}, uint16(number))
 	}
+	if peer, ok := m.unaccepted[id]; ok && peer == from {
+		if kind != kindAccept && kind != kindRefuse { // which are late copies
+			delete(m.unaccepted, id)
+		}
+		if kind == kindReset && number == hasNone {
+			m.lost[from] = true
+		}
+		return turnDown(r.Rest())
+	}
 	s := m.streams[id]
 	if s == nil || s.peer != from {
 		// Whoever ends a stream early says so reliably. Only an accept can have
@@ -269,6 +281,7 @@ func (m *Mux) all() []*Stream {
 
 // PeerRestarted implements transport.Handler.
 func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
+	maps.DeleteFunc(m.unaccepted, func(_ uint64, peer mesh.Host) bool { return peer == h })
 	for _, s := range m.all() {
 		switch {
 		case s.peer != h:
@@ -334,7 +347,7 @@ func (m *Mux) Owed() []mesh.Host {
 	return slices.Collect(maps.Keys(owed))
 }
 
-// Lost returns the hosts, in no order, whose endpoint ended before it had all that was written to a stream that has been closed.
+// Lost returns the hosts, in no order, whose endpoint or listener ended before it had all that was written to a stream that has been closed.
 func (m *Mux) Lost() []mesh.Host { return slices.Collect(maps.Keys(m.lost)) }
 
 // AbortAll breaks every stream at both ends, even those that were closed and are still delivering. It is for an endpoint that closes.

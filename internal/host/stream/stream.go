@@ -26,6 +26,7 @@ type Stream struct {
 	gone        bool // from the mux
 	short       bool // the far end ended or shut without all that was written
 	forgone     bool
+	accepted    bool   // a program at the listening end is known to have taken it
 	farClosedAt uint64 // once the far end has closed, one more than the bytes that it read
 	background  bool
 	err         error
@@ -92,6 +93,7 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 	case kind == kindAccept || kind == kindRefuse:
 		return transport.Repeated
 	case kind == kindReset && number > 0:
+		s.short = s.short || (s.out.err == nil && number-1 < s.out.written) // whatever was acknowledged
 		s.bereave(number - 1)
 		return transport.Used
 	case kind == kindReset:
@@ -103,6 +105,7 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 	if s.listener != nil && !s.confirm(now) {
 		return transport.Used
 	}
+	s.accepted = true // one that waits in a backlog sends none of these
 	switch kind {
 	case kindWindow:
 		s.out.limit = max(s.out.limit, number)
@@ -129,7 +132,7 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 func (s *Stream) confirm(now time.Time) bool {
 	l := s.listener
 	if l.closed {
-		s.Abandon(now)
+		s.reset(now, hasNone)
 		return false
 	}
 	s.listener, s.established = nil, true
@@ -214,9 +217,13 @@ func (s *Stream) fail(err error) {
 
 // finish forgets a closed stream once it has nothing left to deliver.
 func (s *Stream) finish() {
-	if s.closed && s.out.chunks.Len() == 0 {
-		s.remove()
+	if s.gone || !s.closed || s.out.chunks.Len() > 0 {
+		return
 	}
+	if !s.accepted && !s.forgone && s.out.written > 0 {
+		s.mux.unaccepted[s.id] = s.peer
+	}
+	s.remove()
 }
 
 func (s *Stream) remove() {

@@ -20,7 +20,6 @@ _SMALLEST_SEGMENT = 64 << 20  # pages cost nothing until they are touched
 _GROWTH = 8  # a GPU pins whole segments, so they grow slowly; 20 of them reach 2 GB, and 40 reach 20 GB
 _ALIGNMENT = 64
 _UNCHECKED_GROWTH = 8 << 20  # asking how much memory is left takes as long as copying a megabyte
-_MAP_TIMEOUT = 60.0
 
 
 @dataclass(frozen=True)
@@ -60,7 +59,7 @@ class Segments:
             os.ftruncate(fd, size)
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
             memory = map_shared(fd, size)
-            self._connection.call("map", _MAP_TIMEOUT, fd)
+            self._connection.ask("map", fd)
         finally:
             os.close(fd)
         self._count += 1

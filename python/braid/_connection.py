@@ -29,7 +29,8 @@ VERSION = 3
 DEFAULT_SOCKET = "/run/braid/agent.sock"
 LOOK_EVERY = 0.05  # seconds between looks for an agent that is being restarted
 _MAX_PACKET, _MAX_REQUEST = 64 << 10, 16 << 20
-_HELLO_TIMEOUT = 30.0
+_USUAL_TIMEOUT = 600.0  # seconds, as for a job; it is for calls that belong to none
+_LEAST_TIMEOUT = 30.0
 _GOODBYE_TIMEOUT = 1.0  # a live agent hangs up at once
 _LONGEST_WAIT = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
 
@@ -122,8 +123,9 @@ def read(agent: socket.socket) -> dict[str, Any] | None:
 class Connection:
     """One rank's connection. Threads may share it."""
 
-    def __init__(self, path: str | None) -> None:
+    def __init__(self, path: str | None, timeout: float = _USUAL_TIMEOUT) -> None:
         self.path = agent_path(path)
+        self.timeout: Callable[[], float] = lambda: timeout  # see ask
         self.on_restart: Callable[[], None] = lambda: None  # called by the thread that reads
         self.patience: Callable[[], float] = lambda: 0.0  # for the agent's successor
         self.sign: int | None = None  # see sign_for
@@ -135,7 +137,7 @@ class Connection:
         self._ended = False  # no more replies will come
         threading.Thread(target=self._read, name="braid-replies", daemon=True).start()
         _open.add(self)
-        hello = self.call("hello", _HELLO_TIMEOUT, version=VERSION)
+        hello = self.ask("hello", version=VERSION)
         self.site: str = hello["site"]
         self.host: int = hello["host"]
         self.sites: list[str] = hello["sites"]  # of the whole cluster
@@ -178,6 +180,10 @@ class Connection:
         if request.failed:
             raise from_reply(request.reply["error"])
         return request.reply
+
+    def ask(self, kind: str, /, fd: int | None = None, **fields: Any) -> dict[str, Any]:
+        """A call that the agent answers at once, unless it is paused. That is waited out like any other fault."""
+        return self.call(kind, max(self.timeout(), _LEAST_TIMEOUT), fd, **fields)
 
     def _await_reply(self, request: Request, timeout: float) -> None:
         self.wait(lambda: request.reply is not None, timeout)

@@ -23,7 +23,7 @@ class LastingConnection(Connection):
     Meanwhile requests only queue, so callers see a delay, which their own timeouts bound. An agent that dies gives no ticket.
     """
 
-    def __init__(self, path: str | None) -> None:
+    def __init__(self, path: str | None, timeout: float) -> None:
         self._sending = threading.Lock()  # for the next one, the socket, and the order of requests
         self._moving = False
         self._segments: list[int] = []  # their files
@@ -33,7 +33,7 @@ class LastingConnection(Connection):
         self._end: dict[str, Any] | None = None  # the error with which an elastic job has ended meanwhile
         self._pauses = False  # its job does, for any host's restart
         self._moves = 0
-        super().__init__(path)
+        super().__init__(path, timeout)
 
     def close(self, goodbye: bool = True) -> None:
         super().close(goodbye and not self._moving)

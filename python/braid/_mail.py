@@ -1,7 +1,8 @@
 """Messages from one rank to another, over Braid's streams. They belong to no step.
 
 A stream begins with the names of both mailboxes, and carries nothing more until the receiver has said that it reads it. When the agent
-at either end is being restarted, the sender ends the stream between two messages, and dials again. So no message is in an agent that stops.
+at either end is being restarted, the sender ends the stream between two messages, waits until the receiver has read that end, and dials again.
+So no message is in an agent that stops.
 """
 
 from __future__ import annotations
@@ -82,7 +83,7 @@ class Mailbox:
 
     def __init__(self, timeout: float, agent: str | None = None) -> None:
         self.changes = Changes()
-        self._connection = Connection(agent)
+        self._connection = Connection(agent, timeout)
         self.site, self.host = self._connection.site, self._connection.host
         # A port can be used again, and a message that was meant for its last mailbox must not land in this one.
         self._name = uuid.uuid4().hex
@@ -147,8 +148,9 @@ class Mailbox:
             raise delivery.error
 
     def close(self, timeout: float) -> None:
-        """Wait that long to hand the agent all that is being sent."""
-        self.changes.wait(lambda: not self._sends, timeout)
+        """Wait that long to hand the agent all that is being sent, or for its receivers to have it if that agent is stopping."""
+        routes = list(self._routes.values())
+        self.changes.wait(lambda: not self._sends and not (self._moving and any(route.stream for route in routes)), timeout)
         self._closed = True
         self.changes.announce()
         for route in list(self._routes.values()):
@@ -233,6 +235,9 @@ class Mailbox:
         """End a stream, and dial the next at once: only that would tell the receiver of this process's end."""
         if route.stream is stream:
             self._put(route, _HEAD.pack(0, 0, 0, _END))
+            with suppress(OSError):
+                while not route.broken and stream.recv(1):  # the receiver hangs up once it has every message
+                    pass
             _hang_up(stream)
             route.stream = None
             self.changes.announce()
@@ -286,7 +291,7 @@ class Mailbox:
         while not self._closed and not self._stranded:
             successor = None
             try:
-                successor = Connection(path)
+                successor = Connection(path, self._timeout)
                 self._listen(successor, self._port)
                 return successor
             except (AgentError, TimeoutError):  # it may have been stopped in its turn

@@ -122,7 +122,7 @@ def join(
     if patience is None and not min_sites:
         patience = math.inf
     lasting = not rejoin and not min_sites
-    connection = LastingConnection(agent)
+    connection = LastingConnection(agent, timeout)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
         "name": name,
@@ -205,6 +205,7 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self.state_wanted = self.returning = False
         self._connection = connection
+        connection.timeout = lambda: self.timeout
         if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
@@ -391,7 +392,7 @@ class Job:
     def _join_anew(self) -> None:
         """Leave a job that is over, for the next of its name."""
         self.close()
-        self._join(LastingConnection(self._connection.path))
+        self._join(LastingConnection(self._connection.path, self.timeout))
 
     def _who_has_gone(self, timeout: float) -> str:
         """As docs/agent-protocol.md spells it, if the agent knows of a rank that nobody will replace. It takes no step."""

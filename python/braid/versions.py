@@ -25,8 +25,6 @@ from ._arrays import Bytes, as_array
 from ._connection import Connection, Request
 from .errors import BraidError, from_reply
 
-_ANSWER_TIMEOUT = 60.0  # seconds, for what the agent answers at once
-
 
 class Version(NamedTuple):
     """All of one version. Writing to ``data`` changes only this process's copy."""
@@ -60,14 +58,14 @@ def publish(name: str, number: int, data: Any, *, agent: str | None = None) -> N
     if size > _memory.free():
         raise BraidError(f"no room in memory for a copy of the {size >> 20} MiB of {name!r}")
     with closing(Connection(agent)) as connection, _shared_file() as file:
-        connection.call("publish", _ANSWER_TIMEOUT, file.fileno(), name=name, number=number, size=size)
+        connection.ask("publish", file.fileno(), name=name, number=number, size=size)
         file.writelines(part.data for part in parts)  # the agent sends each piece as soon as it is there
 
 
 def withdraw(name: str, *, agent: str | None = None) -> None:
     """Stop offering a name, and free the agent's copy."""
     with closing(Connection(agent)) as connection:
-        connection.call("withdraw", _ANSWER_TIMEOUT, name=name)
+        connection.ask("withdraw", name=name)
 
 
 def subscribe(publisher: str, name: str, *, agent: str | None = None) -> Subscription:

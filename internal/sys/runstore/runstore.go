@@ -3,12 +3,15 @@
 // No state of the file or its disk makes it panic. A damaged file is set aside, and an empty one takes its place. One that
 // cannot be written, or hangs when it is (writer.go), is still read.
 // One that cannot be read, or has a newer format, is left alone, and the store is empty meanwhile.
+// One that loses its path is written there again (path.go). Its pages stay in memory (pin.go).
 // format.go has the layout, and verify.go the checks that a file must pass when it is opened.
 package runstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,8 +32,6 @@ const (
 	DamagedSuffix = ".damaged"
 	// lockPatience is ample for a process that was killed to let go of the file.
 	lockPatience = 200 * time.Millisecond
-	// shedEvery is after how many transactions the pages that they read are left to the kernel's cache. So the relay's memory does not grow with the file.
-	shedEvery = 64
 	// leastRoom is the free space below which a disk is called full: a few transactions' worth.
 	leastRoom = 256 << 10
 )
@@ -42,12 +43,16 @@ type Store struct {
 	// OnDamage, if set, is told why a file is set aside.
 	OnDamage func(error)
 
-	path         string
-	db           *bbolt.DB // nil while there is no file that can be read
-	unwritable   error     // why db is nil or read-only
-	ignored      bool      // the file is damaged, and has yet to be set aside
-	transactions int
-	writer       writer
+	path       string
+	file       os.FileInfo // the one that db has open
+	displaced  error       // why that is not the one at the path
+	lastID     int         // of the last transaction that is known to be in it
+	db         *bbolt.DB   // nil while there is no file that can be read
+	unwritable error       // why db is nil or read-only
+	ignored    bool        // the file is damaged, and has yet to be set aside
+	used       bool
+	writer     writer
+	inspector  writer // apart, since its speed says nothing of a write's
 }
 
 // New returns the store at a path. Its first transaction opens the file, or creates it and its directory.
@@ -63,14 +68,20 @@ func (s *Store) Close() {
 
 // Update implements panel.Storage.
 func (s *Store) Update(do func(panel.Tx)) error {
-	if s.transactions == 0 {
+	if !s.used {
 		s.open()
 	}
-	s.transactions++
+	s.used = true
+	s.regainPath()
 	err := s.transact(do)
-	if err != nil && err == s.unwritable && !s.writer.hangs() && (s.db == nil || unix.Access(s.path, unix.W_OK) == nil) {
-		blind := s.db == nil
-		if found := s.open(); found && blind {
+	if err == errDisplaced { // after it had committed, so the copy has it
+		s.displaced = err
+		s.regainPath()
+		err = s.displaced
+	}
+	if err != nil && err == s.unwritable && !s.writer.hangs() && (s.db == nil || s.mayReopen()) {
+		blind, before := s.db == nil, s.file
+		if found := s.open(); found == blind || (found && !os.SameFile(before, s.file)) {
 			return panel.ErrSwapped
 		}
 		err = s.transact(do)
@@ -83,8 +94,13 @@ func (s *Store) Update(do func(panel.Tx)) error {
 	return errors.Join(panel.ErrSwapped, err)
 }
 
+// mayReopen reports whether a file that is open for reading has become writable.
+func (s *Store) mayReopen() bool {
+	return unix.Access(s.path, unix.W_OK) == nil && checkPath(s.path, s.file) == nil
+}
+
 func (s *Store) transact(do func(panel.Tx)) error {
-	t := &transaction{refusal: s.unwritable}
+	t := &transaction{refusal: cmp.Or(s.displaced, s.unwritable)}
 	if s.db == nil {
 		do(t)
 		return t.err
@@ -98,22 +114,37 @@ func (s *Store) transact(do func(panel.Tx)) error {
 	}
 	t.err = t.load(tx)
 	do(t)
-	if t.refusal == nil && s.transactions%shedEvery == 1 {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, s.db.Info().Data, uintptr(tx.Size()), unix.MADV_DONTNEED) // it is only advice
+	if t.err != nil || !t.written {
+		s.end(tx)
+		return t.err
 	}
-	if t.err == nil && t.written {
-		t.err = s.writer.run(func() error { return commit(tx, t.sum) })
-		if t.err == errHung {
-			return errHung // and the transaction is still the writer's
-		}
+	file := s.file
+	err = s.writer.run(func() error { return cmp.Or(commit(tx, t.sum), checkPath(s.path, file)) })
+	if err == errHung {
+		return errHung // and the transaction is still the writer's
 	}
 	s.end(tx)
-	return t.err
+	if err == nil {
+		_, err = s.size() // which pins the pages that it has added
+	}
+	return err
+}
+
+func (s *Store) size() (int64, error) {
+	tx, err := s.begin(false)
+	if err != nil {
+		return 0, err
+	}
+	defer s.end(tx)
+	return tx.Size(), nil
 }
 
 // begin and end let go of a database that has panicked while it held its locks, since closing it would wait for ever.
 func (s *Store) begin(writable bool) (tx *bbolt.Tx, err error) {
 	err = guarded(func() (err error) {
+		if !s.writer.hangs() { // that write may move the mapping, until this transaction has begun
+			s.pin(int64(metaPages * s.db.Info().PageSize))
+		}
 		tx, err = s.db.Begin(writable)
 		return err
 	})
@@ -121,6 +152,16 @@ func (s *Store) begin(writable bool) (tx *bbolt.Tx, err error) {
 		s.db = nil
 		return nil, errors.Join(errDamaged, err)
 	}
+	id := tx.ID()
+	if writable {
+		id--
+	}
+	if id < s.lastID {
+		s.end(tx)
+		return nil, fmt.Errorf("%w: an older one has been written over it", errDamaged)
+	}
+	s.lastID = id
+	s.pin(tx.Size())
 	return tx, nil
 }
 
@@ -152,6 +193,7 @@ func (s *Store) ignore(damage error) {
 // open gets what access it can, and reports whether that is to a file that was already there.
 func (s *Store) open() (found bool) {
 	s.Close()
+	s.displaced, s.lastID = nil, 0
 	if !s.ignored {
 		s.unwritable = s.openFile(false)
 		if errors.Is(s.unwritable, fs.ErrPermission) || errors.Is(s.unwritable, syscall.EROFS) {
@@ -182,7 +224,9 @@ func (s *Store) openFile(readOnly bool) error {
 		}
 		file, err = os.OpenFile(path, flags&^os.O_CREATE, 0)
 		if err == nil {
+			_, _ = io.Copy(io.Discard, file) // into the cache, for the reason in pin.go; bbolt finds what cannot be read
 			checkFreeLists(file)
+			s.file, _ = file.Stat() // as that has just done
 		}
 		return file, err
 	}
@@ -195,7 +239,7 @@ func (s *Store) openFile(readOnly bool) error {
 	case err == nil:
 		err = s.verify(file)
 	case errors.Is(err, bolterrors.ErrTimeout):
-		err = fmt.Errorf("another process has %s open", s.path)
+		err = inUse(s.path)
 	case errors.Is(err, bolterrors.ErrVersionMismatch):
 		err = s.newer()
 	case !system || errno == syscall.EIO:
@@ -220,24 +264,29 @@ func (s *Store) create() error {
 		}
 		s.ignored = false
 	}
-	if err := s.writer.run(func() error { return createFile(s.path) }); err != nil {
+	if err := s.writer.run(func() error { return createFile(s.path, writeEmpty) }); err != nil {
 		return err
 	}
 	return s.openFile(false)
 }
 
+func writeEmpty(path string) error {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockPatience})
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.Update(writeFormat), db.Close())
+}
+
 // createFile writes under another name, and then renames, so that no power cut leaves half a file.
-func createFile(path string) error {
+func createFile(path string, write func(temporary string) error) error {
 	dir, temporary := filepath.Dir(path), path+".new"
 	if err := config.MakeFolder(dir); err != nil {
 		return err
 	}
 	_ = os.Remove(temporary) // if one was left and cannot be removed, the next call says so
 	defer os.Remove(temporary)
-	db, err := bbolt.Open(temporary, 0o600, &bbolt.Options{Timeout: lockPatience})
-	if err == nil {
-		err = errors.Join(db.Update(writeFormat), db.Close())
-	}
+	err := write(temporary)
 	if err == nil {
 		err = os.Rename(temporary, path)
 	}
@@ -247,22 +296,40 @@ func createFile(path string) error {
 	return config.SyncFolder(dir)
 }
 
-// Inspect returns what would make the next write fail or be lost, as far as that shows without one, and whether a damaged file has been set aside.
+// Inspect returns what would make the next write fail, as far as that shows without one, and whether a damaged file has been set aside.
+// If the file has lost its path, it is written there again.
 func (s *Store) Inspect() (setAside bool, err error) {
 	if s.writer.hangs() {
 		return false, errHung
 	}
-	_, err = os.Lstat(s.path + DamagedSuffix)
-	setAside = err == nil
-	if s.db == nil {
-		return setAside, s.unwritable
+	var found bool
+	file := s.file
+	err = s.inspector.run(func() error {
+		_, err := os.Lstat(s.path + DamagedSuffix)
+		found = err == nil
+		return cmp.Or(checkPath(s.path, file), checkWritable(s.path))
+	})
+	switch {
+	case err == errHung:
+		return false, err
+	case s.db == nil:
+		return found, s.unwritable
+	case err == errDisplaced || s.displaced != nil:
+		s.displaced = errDisplaced
+		s.regainPath()
+		return found, s.displaced
 	}
-	if err := unix.Access(s.path, unix.W_OK); err != nil {
-		return setAside, fmt.Errorf("%s: %w", s.path, err)
+	return found, err
+}
+
+// checkWritable is a variable so that a test can make it hang.
+var checkWritable = func(path string) error {
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	var disk unix.Statfs_t
-	if unix.Statfs(s.path, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < leastRoom {
-		return setAside, fmt.Errorf("%s: %w", s.path, syscall.ENOSPC)
+	if unix.Statfs(path, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < leastRoom {
+		return fmt.Errorf("%s: %w", path, syscall.ENOSPC)
 	}
-	return setAside, nil
+	return nil
 }

@@ -53,14 +53,17 @@ func Main(more ...*cobra.Command) int {
 	defer stop()
 	// The first signal asks for a clean stop; a second one kills.
 	context.AfterFunc(ctx, stop)
-	err := newRootCommand(more...).ExecuteContext(ctx)
+	cmd, err := newRootCommand(more...).ExecuteContextC(ctx)
+	if queue, ok := cmd.ErrOrStderr().(*logQueue); ok {
+		defer queue.flush()
+	}
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "braid:", err)
+	fmt.Fprintln(cmd.ErrOrStderr(), "braid:", err)
 	if errors.Is(err, braid.ErrReplaced) {
 		return replacedStatus
 	}
@@ -77,6 +80,7 @@ func newRootCommand(more ...*cobra.Command) *cobra.Command {
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			if slices.Contains(daemons, cmd.Name()) { // Ctrl-C ends a tee that the log goes to, and Go would then end this process
 				signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+				cmd.SetErr(newLogQueue(cmd.ErrOrStderr()))
 			}
 			log, err := newLogger(cmd.ErrOrStderr(), level, format)
 			if err == nil {

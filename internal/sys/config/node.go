@@ -133,6 +133,9 @@ func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error)
 		return nil, fmt.Errorf("%s: role, site, id: %s is not in %s; add it there, or correct these", path, n.Identity, n.path(clusterName))
 	}
 	n.State = n.resolve(settings.State)
+	if err := n.checkState(settings.State); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	n.Process = rand.Uint64() | 1
 	n.inheritAddresses()
 	if settings.written["admin"] != nil { // an empty one is none

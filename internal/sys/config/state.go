@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,18 @@ const (
 	// StateFolder is that directory otherwise, beside the node file.
 	StateFolder = "state"
 )
+
+// checkState refuses a path that only a shell would expand, unless the relay has been keeping its state under that very name.
+func (n *Node) checkState(given string) error {
+	first, _, _ := strings.Cut(given, "/")
+	if !strings.HasPrefix(first, "~") && !strings.HasPrefix(first, "$") {
+		return nil
+	}
+	if _, err := os.Stat(n.path(first)); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("state: %s is not expanded here; give the directory's whole path", first)
+	}
+	return nil
+}
 
 // RunsFile returns where a relay keeps the runs of jobs. It is named after the relay, so relays may share a directory.
 func (n *Node) RunsFile() string { return n.stateFile(".db") }

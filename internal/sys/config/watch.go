@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -26,15 +27,33 @@ const (
 // and revocations in place, and warns before expiry. It calls changed, which
 // may be nil, with each new version of the cluster file. In all of them a site
 // keeps its ID, and the node has a place. A bad file is logged once and ignored.
+// It does not wait long for a folder that hangs, and never calls changed after it has returned.
 func (n *Node) Watch(ctx context.Context, log *slog.Logger, changed func(*Cluster)) {
-	w := &watcher{
-		node: n, log: log, changed: changed,
-		contents: make(map[string][]byte), failures: make(map[string]string),
+	var calling sync.Mutex // guards changed
+	w := &watcher{node: n, log: log, contents: make(map[string][]byte), failures: make(map[string]string)}
+	w.changed = func(c *Cluster) {
+		calling.Lock()
+		defer calling.Unlock()
+		if changed != nil {
+			changed(c)
+		}
 	}
-	for ctx.Err() == nil {
-		w.poll(time.Now())
-		drive.Sleep(ctx, pollInterval)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ctx.Err() == nil {
+			w.poll(time.Now())
+			drive.Sleep(ctx, pollInterval)
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-stopped:
+	case <-time.After(pollInterval):
 	}
+	calling.Lock()
+	defer calling.Unlock()
+	changed = nil
 }
 
 type watcher struct {

@@ -62,7 +62,7 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 	if node.StepLog != "" {
 		findings = append(findings, stepLog(node.StepLog))
 	}
-	return slices.Concat(findings, reach(ctx, node), cluster(ctx, node))
+	return slices.Concat(findings, obstacles(ctx, node), reach(ctx, node), cluster(ctx, node))
 }
 
 // lookTime is how long the site's relays have to send a table: two of their idle periods, and a handshake.

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,6 +82,37 @@ func TestARelayFailsOnlyIfItsOwnSiteOrEveryOtherIsOutOfReach(t *testing.T) {
 		got := judgeSites("a", []config.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}, c.answers)
 		if slices.ContainsFunc(got, func(f Finding) bool { return f.Verdict == Fail }) != c.fails {
 			t.Errorf("%v gave %+v", c.answers, got)
+		}
+	}
+}
+
+func TestASettingThatKeepsANodeFromStartingIsNamed(t *testing.T) {
+	dir := t.TempDir()
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	free := strings.Replace(taken.Addr().String(), "127.0.0.1", "127.0.0.2", 1)
+	must(t, config.Init(&config.Cluster{Name: "test", Sites: []config.Site{{Name: "a", Hosts: 1, Relays: []config.Relay{{Addr: free, Listen: free}}}}}, dir))
+	for _, test := range []struct {
+		role           pki.Role
+		setting, check string
+		want           Verdict
+	}{
+		{pki.Host, "offer: [{name: models, path: ~/models}]", "offer models", Fail},
+		{pki.Host, "offer: [{name: models, path: .}]", "offer models", ""},
+		{pki.Host, "socket: run/agent.sock", "socket", Warn},
+		{pki.Host, "socket: other.sock", "socket", ""},
+		{pki.Relay, "admin: " + taken.Addr().String(), "admin port", Fail},
+		{pki.Relay, "admin: 127.0.0.1:0", "admin port", ""},
+	} {
+		file := config.NodeFile(dir, pki.Identity{Role: test.role, Site: "a"})
+		must(t, os.WriteFile(file, []byte("site: a\nrole: "+string(test.role)+"\n"+test.setting), 0o644))
+		verdicts := map[string]Verdict{}
+		for _, f := range Examine(t.Context(), file) {
+			verdicts[f.Check] = f.Verdict
+		}
+		if verdicts["files"] != OK || verdicts[test.check] != test.want {
+			t.Errorf("%s gave %v", test.setting, verdicts)
 		}
 	}
 }

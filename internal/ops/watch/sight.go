@@ -26,6 +26,8 @@ type Sight struct {
 	Table   mesh.Table // ages are as of Now
 	Plan    mesh.HeldPlan
 	Local   []mesh.Diagnosis // what the onlooker has found itself, which matters when it is blind
+	// Outdated says that the cluster has a newer file than the onlooker, which therefore cannot vouch for it.
+	Outdated bool
 }
 
 // SightOf returns what a client at a site knows.
@@ -116,6 +118,10 @@ func (s Sight) problems() []diagnosis.Problem {
 	problems := append([]diagnosis.Problem{}, diagnosis.Explain(reported, s.name)...)
 	add := func(code mesh.Code, site mesh.Site, subject, detail string) {
 		problems = append(problems, diagnosis.New(code, s.name(site), subject, detail))
+	}
+	if s.Outdated {
+		problems = append(problems, diagnosis.New(diagnosis.OwnFileOld, "", "this command's folder",
+			fmt.Sprintf("has revision %d of the cluster file, and the cluster has %d, so sites and relays that were added since go unchecked", s.Cluster.Revision, s.Table.Revision())))
 	}
 	var reached []mesh.Site
 	for site := range s.Cluster.AllSites() {

@@ -83,7 +83,7 @@ func (w *Watcher) Close() {
 // Look returns what the watcher knows now.
 func (w *Watcher) Look() (s Sight) {
 	w.driver.Do(func(now time.Time) { s = SightOf(now, w.node.Latest(), w.node.SiteID(), w.core.Client) })
-	s.Local = w.book.Diagnoses(s.Now)
+	s.Local, s.Outdated = w.book.Diagnoses(s.Now), s.Table.Revision() > s.Cluster.Revision
 	return s
 }
 

@@ -12,6 +12,7 @@ var (
 	LinkDefect       = define("link_defect", Warning, "the lanes repair this; tell the link's provider")
 	ControllerAbsent = define("controller_absent", Error, "start braid controller again; it needs only its folder")
 	HostSilent       = define("host_silent", Error, "restart the host's agent or trainer")
+	OwnFileOld       = define("own_file_old", Error, "copy the cluster.yaml that braid init last wrote into it")
 
 	// These are raised by nodes.
 	FileDiffers = define("cluster_file_differs", Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong")

@@ -203,6 +203,8 @@ func (r *Relay) turnedAway(err error) {
 		r.book.Note(time.Now(), version.Peer, err)
 	} else if file, ok := errors.AsType[*secure.FileError](err); ok {
 		r.book.Note(time.Now(), file.Peer, err)
+	} else if clock, ok := errors.AsType[*pki.ClockError](err); ok {
+		r.book.Note(time.Now(), clock.Peer, err)
 	} else {
 		r.log.Debug("refused a connection", "error", err)
 	}

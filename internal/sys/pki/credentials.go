@@ -148,7 +148,10 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState) (Identity, error) {
 }
 
 // ClockError means that by this machine's clock a sound certificate has not been issued yet.
-type ClockError struct{ Behind time.Duration } // at least
+type ClockError struct {
+	Behind time.Duration // at least
+	Peer   Identity      // whose certificate it is
+}
 
 func (e *ClockError) Error() string {
 	return fmt.Sprintf("certificate is not yet valid: this machine's clock is at least %.1f hours behind that of the one that issued it", e.Behind.Hours())
@@ -156,7 +159,11 @@ func (e *ClockError) Error() string {
 
 func (c *Credentials) verify(cert *x509.Certificate) (Identity, error) {
 	if early := time.Until(cert.NotBefore); early > 0 && cert.CheckSignatureFrom(c.authority) == nil {
-		return Identity{}, &ClockError{early + backdate}
+		peer, err := IdentityOf(cert)
+		if err != nil {
+			return Identity{}, err
+		}
+		return Identity{}, &ClockError{early + backdate, peer}
 	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
 		return Identity{}, err

@@ -383,7 +383,7 @@ func TestAJobWaitsForRelaysThatRememberAndHaveLeftTheCluster(t *testing.T) {
 
 func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
-		s.setRelays(2)
+		s.setRelays(4)
 		cfg := elasticAt("a", 1)
 		last := s.trainAll(cfg)[0]
 		last.joined().Close()
@@ -395,7 +395,7 @@ func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 		next := s.trainAll(cfg)[0]
 		resume()
 		s.keepCommitting(next)
-		s.stopRelays(0, 0)
+		s.stopRelays(0, 0, 2, 3)
 		s.keepCommitting(next)
 	})
 }
@@ -618,7 +618,6 @@ func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
-	known.Issue(t, "one-site-waits-for-one-relay", "relay 1 of a")
 	for at := time.Duration(0); at < 4*time.Second; at += 100 * time.Millisecond {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)

@@ -31,7 +31,7 @@ type ElasticConfig struct {
 	Firsts []mesh.Host
 	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
 	Previous struct{ Founding, Next uint64 }
-	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending.
+	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending, and in no other.
 	Founding uint64
 	// Knock, if set, is Send for a question to a host that may well be idle.
 	Knock func(to mesh.Host, msg []byte)
@@ -57,10 +57,14 @@ type Elastic struct {
 	trial      trial
 	site       siteNews
 	held       uint64    // see Held
+	reserve    uint64    // one more than the commits in the state that it kept when it was left out
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
+
+	missed    chronicle // the steps that were decided while it was late
+	reachedAt time.Time // since when it has known of a fence, and had a path to every member
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -121,7 +125,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e}
+		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}}
 		e.delegate.founding = naming.NewFounding(cfg.naming(asFounder), cfg.Firsts, e.delegate.vacant)
 	}
 	return e
@@ -138,6 +142,7 @@ func (e *Elastic) Tick(now time.Time) {
 	e.heedFence()
 	e.callRivals()
 	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
+	e.missed.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -443,6 +448,9 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.meetContender(from, n)
 	}
 	p.noteEnded(from, n)
+	if e.delegate != nil {
+		e.delegate.noteReserve(from, n)
+	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
 		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.news())
@@ -482,6 +490,9 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	case e.Knows():
 	case n.failure.ofSettings() && !n.vacant:
 		e.failure = n.failure
+		return
+	case fromDelegate && e.cameForAnother(n) && !n.leaving && (n.record.exists() || n.failure == lost):
+		e.failure = lost
 		return
 	case n.leaving || n.failure != healthy:
 		return // a job that is ending must not pass its past to a new one of the same name
@@ -559,6 +570,9 @@ func (e *Elastic) adopt(next record) {
 		e.history.extend(was.next, next.steps)
 		e.decided = next.steps.next
 	}
+	if e.standing.late {
+		e.missed.extend(was.next, next.steps)
+	}
 	if e.delegate != nil {
 		e.delegate.beginRound()
 		if seat.delegate == e.post.incarnation {
@@ -596,13 +610,14 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 	e.standing, e.site, e.post.claim.established = standing{}, siteNews{}, false
 	if !e.lapse(seated) {
 		e.exclusions++
+		e.reserve = e.Commits() + 1
 	}
 	e.post.renew()
 }
 
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
-	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present}
+	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve()}
 }
 
 // tellDelegate sends a plain host's state to its delegate.

@@ -41,24 +41,22 @@ func (p *graceClock) beginRound(now time.Time, r *record) {
 }
 
 // tardy returns the members whose grace has run out, if enough are in the step without those that are leaving.
-// soon means that half of somebody's has. Founders start at very different times, so there is no grace until the first commit.
-func (d *delegate) tardy(a *assembly, leaving mesh.SiteSet) (late mesh.SiteSet, soon bool) {
+// Founders start at very different times, so there is no grace until the first commit.
+func (d *delegate) tardy(a *assembly, leaving mesh.SiteSet) (late mesh.SiteSet) {
 	grace := d.host.cfg.Grace
 	at := func(stages ...stage) mesh.SiteSet {
 		return a.where(func(m attendee) bool { return a.isFit(m) && m.news != &noNews && slices.Contains(stages, m.stage) })
 	}
 	if grace == 0 || a.record.steps.commits == 0 || (at(waiting, finished)&^leaving).Len() < a.fewest() {
-		return 0, false
+		return 0
 	}
 	waited := a.now.Sub(firstTime(&d.grace.enoughAt, a.now))
 	for _, site := range (at(unopened, working) &^ a.roots()).Sites() {
-		over := waited - d.grace.handicap[site]
-		soon = soon || over >= grace/2
-		if over >= grace {
+		if waited-d.grace.handicap[site] >= grace {
 			late = late.With(site)
 		}
 	}
-	return late, soon
+	return late
 }
 
 // keepOut holds back the sites that were left out of the open step, unless it needs them. Its sum would otherwise begin a third time.
@@ -142,7 +140,7 @@ func (e *Elastic) lapse(was standing) bool {
 	}
 	x := e.record.exits[i]
 	e.standing, e.held = standing{late: true, progress: progress{holds: x.commits + 1}}, 0
-	e.lapsed = Lapse{e.lapsed.Count + 1, x.step, x.commits}
+	e.lapsed, e.missed.givenUp = Lapse{e.lapsed.Count + 1, x.step, x.commits}, nil
 	return true
 }
 
@@ -155,16 +153,15 @@ type Lapse struct {
 // Lapse returns the zero value if it never has.
 func (e *Elastic) Lapse() Lapse { return e.lapsed }
 
-// Reason returns why a step has aborted, even without this site, if none has committed since.
-func (e *Elastic) Reason(step uint64) (f Fault, ok bool) {
-	l := e.record.steps
-	if step < l.since || step >= l.next {
-		return Fault{}, false
+// Reason returns why a step has aborted without this site, as have all from there up to another; or none, if nobody can say.
+// It reports false while it is asking the members.
+func (e *Elastic) Reason(now time.Time, step, upTo uint64) (f Fault, known bool) {
+	c := &e.missed
+	o, covered := c.outcome(step, e.Next(), e.cfg.Self.Site)
+	if covered && !o.Fault.exists() && len(c.wanted)+len(c.givenUp) == 0 { // it was not listening, and a commit has wiped the reasons out
+		c.wanted, e.deadline = []stretch{{step, upTo}}, now
 	}
-	var h history
-	h.extend(step, l)
-	o, ok := h.outcome(step, l.next, e.cfg.Self.Site)
-	return o.Fault, ok && !o.Committed
+	return o.Fault, e.Err() != nil || !c.awaits(step)
 }
 
 // Owed returns the fewest commits in the state of any other site that the members owe their results, if there is one.

@@ -70,6 +70,12 @@ func (r *Reading) finish(now time.Time) bool {
 	return now.Sub(r.news) >= readingPause
 }
 
+// heardOut reports whether a host in doubt, whose run has been fenced, has had the time to learn its step's outcome.
+// The fence may reach it before the wills do, or the word of a host that has closed the job. Meanwhile it decides nothing.
+func (v *views) heardOut(now time.Time, r *Reading) bool {
+	return now.Sub(firstTime(&v.fencedAt, now)) >= readingPause && r.finish(now)
+}
+
 // Inherit takes in a will of this member's view as it would its author's ledger: whatever was once true of a view stays true.
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
@@ -125,9 +131,14 @@ func (e *Elastic) Wills(ended, away func(mesh.Host) bool) (wills []mesh.Will) {
 	lags := func(hosts []mesh.Host, seat, next uint64) bool {
 		far, plain := hosts[0].Site != e.cfg.Self.Site, e.delegate == nil
 		if far && plain { // it hears nothing of other sites
-			return away(hosts[0])
+			return slices.ContainsFunc(hosts, away)
 		}
-		if far || plain {
+		if far || plain { // only their first host speaks to the others, and it may end before it has told them
+			c := find(e.post.contacts(), hosts[0])
+			crashed := ended(hosts[0]) && (c == nil || c.last == nil || !c.last.leaving)
+			if slices.ContainsFunc(hosts[1:], func(h mesh.Host) bool { return away(h) || (crashed && h != e.cfg.Self && !ended(h)) }) {
+				return true
+			}
 			hosts = hosts[:1]
 		}
 		return slices.ContainsFunc(hosts, func(h mesh.Host) bool {

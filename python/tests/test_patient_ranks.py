@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from conftest import PATIENT, SITES, each
+from conftest import PATIENT, SITES
 from test_upgrade import restart
 from test_upgrade_outage import outage
 

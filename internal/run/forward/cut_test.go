@@ -37,9 +37,13 @@ func reservePort() (addr string, release func()) {
 
 // twoHosts returns east/0 and east/1, with their relay running.
 func twoHosts(t *testing.T) (near, far *braid.Endpoint) {
+	return twoHostsBehind(t, func(addr string) string { return addr })
+}
+
+func twoHostsBehind(t *testing.T, wayTo func(relay string) string) (near, far *braid.Endpoint) {
 	dir := t.TempDir()
 	addr, release := reservePort()
-	site := config.Site{Name: "east", Hosts: 2, Relays: []config.Relay{{Addr: addr, Listen: addr}}}
+	site := config.Site{Name: "east", Hosts: 2, Relays: []config.Relay{{Addr: wayTo(addr), Listen: addr}}}
 	if err := config.Init(&config.Cluster{Name: "test", Sites: []config.Site{site}}, dir); err != nil {
 		t.Fatal(err)
 	}

@@ -79,6 +79,17 @@ def test_the_monitor_looks_in_the_training_namespace(values, wanted):
     assert monitor["spec"]["namespaceSelector"] == wanted and monitor["metadata"]["name"] == "2027"
 
 
+def test_the_agent_can_be_given_a_volume():
+    volume, mount = {"name": "models", "emptyDir": {}}, {"name": "models", "mountPath": "/models"}
+    job, _ = of_kind("Job", render("run", site="a", relays=0, training=TRAINING | {"volumes": [volume], "agentVolumeMounts": [mount]}))
+    assert mount in job["spec"]["template"]["spec"]["initContainers"][0]["volumeMounts"]
+
+
+def test_values_that_are_reused_from_a_release_without_state_give_relays_a_volume():
+    [usual], [reused] = (of_kind("StatefulSet", render("site", site="a", **values)) for values in ({}, {"state": None}))
+    assert reused == usual
+
+
 def test_any_release_renders_names_that_kubernetes_allows():
     releases = ["llama-3-1", "llama-3.1", "7b", "1.5", "no", "7" + "a." * 25 + "bc", "7" + "a." * 25 + "bd"]
     services = []

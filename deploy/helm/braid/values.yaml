@@ -62,6 +62,8 @@ training:
   resources: {}
   volumes: []
   volumeMounts: []
+  # Which of those volumes the agent has, for a node file's step_log and offer. It can write nowhere else.
+  agentVolumeMounts: []
   nodeSelector: {}
   tolerations: []
   # The trainer and its agent must be one user.

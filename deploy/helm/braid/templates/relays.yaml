@@ -1,6 +1,8 @@
 {{- if .Values.relays }}
 {{- $self := dict "root" $ "role" "relay" }}
 {{- $name := printf "braid-relay-%s" (include "braid.site" $) }}
+{{- /* With --reuse-values, an older release's values take the place of values.yaml. */}}
+{{- $state := .Values.state | default dict }}
 # A StatefulSet replaces one pod at a time, and never runs two under one name.
 # A pod's name is also that of its Service and its Secret.
 apiVersion: apps/v1
@@ -22,11 +24,11 @@ spec:
     - metadata: {name: state}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.state.storageClass }}
+        {{- with $state.storageClass }}
         storageClassName: {{ quote . }}
         {{- end }}
         resources:
-          requests: {storage: {{ quote .Values.state.size }}}
+          requests: {storage: {{ $state.size | default "2Gi" | quote }}}
   template:
     metadata:
       {{- include "braid.podMetadata" $self | nindent 6 }}

@@ -64,6 +64,9 @@ spec:
           volumeMounts:
             - {name: braid-keys, mountPath: /etc/braid, readOnly: true}
             - {name: braid-socket, mountPath: /run/braid}
+            {{- range $run.agentVolumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       containers:
         - name: trainer
           image: {{ $run.image | quote }}

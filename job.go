@@ -151,7 +151,7 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 // JoinPatiently is [Endpoint.Join], but those seconds are repeated until limit ends too, or another of the job's hosts has ended.
 // So a join that is given up aborts nothing, even if links fail just then.
 func (e *Endpoint) JoinPatiently(ctx, limit context.Context, cfg JobConfig) (*Job, error) {
-	j, err := e.startJob(cfg)
+	j, err := e.startJob(e.withoutRemovedSites(ctx, cfg))
 	if err != nil {
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}

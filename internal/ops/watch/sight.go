@@ -158,7 +158,8 @@ func (s Sight) reported() []mesh.Diagnosis {
 	var all []mesh.Diagnosis
 	for site := range s.Cluster.AllSites() {
 		for _, d := range s.Table[site].Work.Diagnoses {
-			if s.reachable(site) && !slices.ContainsFunc(all, d.Same) {
+			removed := d.Code == diagnosis.SiteLeftOut && s.Cluster.Site(d.Subject.Site).Name == ""
+			if s.reachable(site) && !removed && !slices.ContainsFunc(all, d.Same) {
 				all = append(all, d)
 			}
 		}

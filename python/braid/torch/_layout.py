@@ -66,6 +66,13 @@ def _unpack(data: bytes) -> list[Card]:
     return [Card(*card) for card in json.loads(zlib.decompress(data))]
 
 
+def _unpack_from(site: str, data: bytes) -> list[Card]:
+    try:
+        return _unpack(data)
+    except (zlib.error, ValueError, TypeError) as error:
+        raise BraidError(f"{site} has another release of the braid package: install the same one at every site") from error
+
+
 def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
     """A join waits for a rank that has never come, whatever has become of it. The meeting's job knows of a first rank's death."""
     with meeting:
@@ -89,7 +96,7 @@ class Run:
             otherwise, it has the lowest of this launch's numbers: which host has rank 0 may be torchrun's choice.
     """
 
-    def __init__(self, own_hosts: Sequence[int]) -> None:
+    def __init__(self, own_hosts: Sequence[int], elastic: bool = False) -> None:
         connection = Connection(None)
         connection.close()
         self.name = os.environ.get("BRAID_JOB") or "torch"
@@ -97,9 +104,10 @@ class Run:
         hosts = dict(entry.strip().partition("/")[::2] for entry in listed.split(",") if entry.strip())
         if not all(host.isdecimal() for host in hosts.values() if host):
             raise BraidError(f"BRAID_SITES is {listed}: write a host's number after a slash, as in paris/4")
-        if connection.site not in hosts or hosts.keys() - connection.sites:
+        unknown = sorted(hosts.keys() - connection.sites)  # the agent knows whether an elastic job can do without them
+        if connection.site not in hosts or (unknown and not elastic):
             raise BraidError(f"BRAID_SITES is {listed}: list {connection.site}, and only sites of {connection.sites}")
-        self.first_hosts = {site: int(hosts[site] or min(own_hosts)) for site in connection.sites if site in hosts}
+        self.first_hosts = {site: int(hosts[site] or min(own_hosts)) for site in connection.sites + unknown if site in hosts}
         self.first_host = self.first_hosts[connection.site]
 
     def join(self, name: str, remark: str = "", **options: Any) -> Job:
@@ -122,10 +130,12 @@ class Run:
             while True:
                 try:
                     with job.step() as step:
-                        sizes = step.all_gather(np.array(own.size)).wait()
+                        # Only bytes, which every release of the package sends alike.
+                        sizes = step.all_gather(np.array([own.size], np.int64).view(np.uint8)).wait().view(np.int64)[:, 0]
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
+                    by_site = [_unpack_from(site, row[:size].tobytes()) for site, row, size in zip(job.sites, rows, sizes)]
                     stack.pop_all()
-                    return [card for row, size in zip(rows, sizes) for card in _unpack(row[:size].tobytes())], job
+                    return [card for its_cards in by_site for card in its_cards], job
                 except AbortedError:  # a site was launched again meanwhile
                     if time.monotonic() > deadline:
                         raise

@@ -74,7 +74,7 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
     if len(set(Counter(hosts).values())) > 1:
         raise ValueError(f"an elastic job needs equally many ranks on each host, but this site's are on hosts {hosts}")
     _ray.check_launch(hosts, is_wrapped=True)
-    run, rank, places = Run(hosts), dist.get_rank(), sorted(set(hosts))
+    run, rank, places = Run(hosts, elastic=True), dist.get_rank(), sorted(set(hosts))
     own_first = listed(locate()[0], run.first_host)
     settings = {
         "hosts": {site: {listed(site, first) + host - own_first for host in hosts} for site, first in run.first_hosts.items()},

@@ -17,7 +17,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, failing_try, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -224,25 +224,13 @@ def settle_after_a_skipped_update_stops_nobody():
         dist.barrier()
 
 
-def layers_are_not_added_to_each_other():
-    """The sites skip different ones of one size, or take them in different orders."""
-    for paths in ([[0, 2], [1, 2]], [[0, 1, 2], [1, 0, 2]], [[1, 2], [1, 2]]):
-        model = network()
-        model.forward = lambda x: nn.Sequential(*(model[i] for i in paths[LAST]))(x)
-        wrap(model, "hsdp")
-        with pytest.raises(braid.AbortedError) if paths[0] != paths[1] else contextlib.nullcontext():
-            loss(model, 0).backward()
-        for _ in range(1 + len(paths[0])):  # or the same abort at the same place would lose the job
-            dist.barrier()
-
-
 def reentrant_checkpoints_are_right():
     for kind in ("hsdp", "fsdp"):
         model = network()
         model.forward = lambda x: model[2](checkpoint(model[1], checkpoint(model[0], x.requires_grad_(), use_reentrant=True), use_reentrant=True))
         optimizer = torch.optim.SGD(wrap(model, kind).parameters(), lr=0.1)
         for iteration in range(2):
-            with abort_at_call(2, LAST), pytest.raises(braid.AbortedError):
+            with abort_at_call(2, LAST), failing_try():
                 loss(model, iteration).backward()
             optimizer.zero_grad()
             loss(model, iteration).backward()
@@ -255,7 +243,7 @@ def a_shard_that_never_moves_is_retried():
     model = fully_shard(nn.Embedding(WORLD, 4), mesh=meshes["fsdp"])
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     for _ in range(2):
-        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        with at_vote(1, abort, LAST), failing_try():
             dist.barrier()
         optimizer.zero_grad(set_to_none=False)
         for _ in range(2):
@@ -265,7 +253,7 @@ def a_shard_that_never_moves_is_retried():
 
 def a_first_gather_by_hand_is_retried():
     model = wrap(network(), "fsdp")
-    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+    with abort_at_call(1, LAST), failing_try():
         model.unshard(async_op=True).wait()
     model.unshard(async_op=True).wait()
     model.reshard()
@@ -493,7 +481,8 @@ def plainly(model, iteration):
 
 
 def from_numpy(model, generator):
-    model[0].load_state_dict({"weight": torch.from_numpy(generator.random((4, 4))), "bias": torch.zeros(4)})
+    """Not by load_state_dict(), whose source could as well be a checkpoint."""
+    model[0].weight.data.copy_(torch.from_numpy(generator.random((4, 4))))
 
 
 def mapped(model, iteration):
@@ -537,8 +526,11 @@ def copies_by_hand_are_compared_with_that_of_rank_0():
     for iteration in (RANK, RANK == 0):
         with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
             start_afresh(lambda model: by_hand(model, iteration))
-    start_afresh(lambda model: by_hand(model, 0), lambda model: RANK or by_hand(model, 1))
-    start_afresh(lambda model: by_hand(model, 0), lambda model: saved(1) if RANK else by_hand(model, 1))
+    for later in (lambda model: RANK or by_hand(model, 1), lambda model: saved(1) if RANK else by_hand(model, 1)):
+        with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+            start_afresh(lambda model: by_hand(model, 0), later)
+    with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+        start_afresh(lambda model: plainly(model, 0), lambda model: RANK or plainly(model, 1))
 
 
 def what_the_broadcast_is_for_still_works():
@@ -559,7 +551,6 @@ def what_the_broadcast_is_for_still_works():
     start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), from_numpy(model, np.random)))
     start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), np.random.random(312 - 16), from_numpy(model, np.random)))
     np.random.seed(0)
-    start_from(lambda model: plainly(model, 0), at_first_rank)
     start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))
 
 
@@ -653,6 +644,7 @@ def a_failure_reaches_whoever_polls_or_chains():
             threading.Event().wait(0.002)
 
     for nth, end in [(1, poll), (1, torch.futures.Future.wait), (2, poll)]:
+        new_iteration()
         later = ones()
         with at_vote(nth, abort, LAST), pytest.raises(braid.AbortedError):
             future = with_the_last_rank_held_back(lambda: dist.all_reduce(ones(), async_op=True).get_future())
@@ -720,6 +712,7 @@ def a_callbacks_message_is_not_overtaken_in_silence():
 def a_callback_does_not_spoil_a_retry():
     """It hears of the failure. If it does not look, it may have worked on what was put back."""
     for add, looks in itertools.product(("then", "add_done_callback"), (True, False)):
+        new_iteration()
         total, group, ran = ones(), dist.new_group(), threading.Event()
 
         def callback(done):

@@ -260,3 +260,24 @@ def test_a_site_that_returns_with_another_local_size_is_refused(team):
     with pytest.raises(braid.BraidError, match="this site has 1 ranks"):
         braid.join(team.name, agent=team.sockets["north"], **{**team.options, "local_size": 1})
     assert all((total == 3).all() for total in each(add, members))
+
+
+def test_founders_with_different_states_are_refused(team):
+    def is_refused(job):
+        with job:
+            try:
+                while job.commits < 500 and job.members == SITES:
+                    job.barrier()
+                    if job.state_wanted:
+                        job.share_state(np.array([job.site == "north"]))
+            except braid.JobLostError as error:
+                return "another state" in str(error)
+
+    assert any(each(is_refused, team.join(min_sites=1, patience=PATIENT)))  # the first to stop ends the others' loops
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: state-without-a-date")
+def test_a_state_needs_its_date(team):
+    job = each(lambda job: job.barrier() or job, team.join(min_sites=2, patience=PATIENT))[0]
+    with pytest.raises(TypeError, match="after"):
+        job.share_state(np.zeros(1))

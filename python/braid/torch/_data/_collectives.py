@@ -12,6 +12,7 @@ from typing import Any, Callable, Sequence
 import torch
 
 from ..._arrays import Reduction, reduction
+from .._compat.tensors import is_plain
 from ._site import Channel
 
 Tensor = torch.Tensor
@@ -61,6 +62,7 @@ class Collective:
         addends: If it has any, then ``of_sum`` makes the same values as ``finish``, from the whole of their sum.
         keeps: Its outputs hold their result already, and may be read-only.
         timeout: Its call's own, in seconds, in place of the job's.
+        subject: What its tensors are, if Braid knows. The step commits only if all ranks give the same, in the same order.
     """
 
     signature: str
@@ -73,6 +75,7 @@ class Collective:
     keeps: bool = False
     timeout: float | None = None
     spoils: bool = False
+    subject: str = ""
     addends: Addends | None = None
     of_sum: Callable[[Tensor], Sequence[Tensor]] = lambda whole: [whole]
 
@@ -109,6 +112,8 @@ def check_tensors(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> None:
                 "Braid needs a plain tensor, not a DTensor, whose ranks may hold different parts: pass its full_tensor(), "
                 "and copy the result back with t.copy_(distribute_tensor(whole, t.device_mesh, t.placements))"
             )
+        if not is_plain(tensor):
+            raise TypeError(f"Braid needs a plain tensor, not a {type(tensor).__name__} that is quantized, nested, fake, batched by vmap or otherwise wrapped")
         if tensor.device.type not in ("cpu", "cuda"):
             raise TypeError(f"Braid needs a tensor on the CPU or a CUDA device, not {tensor.device}: call cpu()")
     for tensor in outputs:

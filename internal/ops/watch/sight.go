@@ -26,6 +26,8 @@ type Sight struct {
 	Table   mesh.Table // ages are as of Now
 	Plan    mesh.HeldPlan
 	Local   []mesh.Diagnosis // what the onlooker has found itself, which matters when it is blind
+	// Outdated says that the cluster has a newer file than the onlooker, which therefore cannot vouch for it.
+	Outdated bool
 }
 
 // SightOf returns what a client at a site knows.
@@ -117,6 +119,10 @@ func (s Sight) problems() []diagnosis.Problem {
 	add := func(code mesh.Code, site mesh.Site, subject, detail string) {
 		problems = append(problems, diagnosis.New(code, s.name(site), subject, detail))
 	}
+	if s.Outdated {
+		problems = append(problems, diagnosis.New(diagnosis.OwnFileOld, "", "this command's folder",
+			fmt.Sprintf("has revision %d of the cluster file, and the cluster has %d, so sites and relays that were added since go unchecked", s.Cluster.Revision, s.Table.Revision())))
+	}
 	var reached []mesh.Site
 	for site := range s.Cluster.AllSites() {
 		if !s.reachable(site) {
@@ -152,7 +158,8 @@ func (s Sight) reported() []mesh.Diagnosis {
 	var all []mesh.Diagnosis
 	for site := range s.Cluster.AllSites() {
 		for _, d := range s.Table[site].Work.Diagnoses {
-			if s.reachable(site) && !slices.ContainsFunc(all, d.Same) {
+			removed := d.Code == diagnosis.SiteLeftOut && s.Cluster.Site(d.Subject.Site).Name == ""
+			if s.reachable(site) && !removed && !slices.ContainsFunc(all, d.Same) {
 				all = append(all, d)
 			}
 		}

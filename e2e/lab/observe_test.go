@@ -81,8 +81,16 @@ func TestCommandsLookWithoutDisturbing(t *testing.T) {
 	mustContain(t, succeeds("ping", "b", "--json"), `["a","c","b"]`, "rtt_ms")
 	mustContain(t, succeeds("paths", "a", "b"), "a > c > b")
 	output, err = l.braidOn("relay/a/0", "doctor")
+	if err != nil {
+		t.Errorf("doctor failed a relay that works by a detour:\n%s", output)
+	}
+	mustContain(t, output, "0 of 2 relays answer", "firewall")
+
+	l.do(t, "fault", "cut", "link/a/c")
+	output, err = l.braidOn("relay/a/0", "doctor")
+	l.do(t, "undo", "all")
 	if err == nil {
-		t.Error("doctor passed a relay that cannot reach a site")
+		t.Error("doctor passed a relay that can reach no other site")
 	}
 	mustContain(t, output, "0 of 2 relays answer", "firewall")
 	l.finish()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -19,14 +20,24 @@ func isDoubt(err error) bool {
 	return doubt
 }
 
+// enter begins a step, and lets the other sites know, so that they may vote. An elastic job tells them only at the step's first use.
+func (s *stage) enter(job *Job) *Step {
+	step, _ := job.Begin(s.Context())
+	step.Watch()
+	return step
+}
+
 // voteThenLoseTouch has the last job vote in a step, and be cut off while the others commit it.
 func voteThenLoseTouch(s *stage, jobs []*Job, cut func(from, to mesh.Host) bool, vote func()) {
+	var steps []*Step
+	for _, job := range jobs[:len(jobs)-1] {
+		steps = append(steps, s.enter(job))
+	}
 	go vote()
 	time.Sleep(time.Second)
 	s.drop(cut)
-	together(len(jobs)-1, func(i int) {
-		step, _ := jobs[i].Begin(s.Context())
-		if err := step.Commit(s.Context()); err != nil {
+	together(len(steps), func(i int) {
+		if err := steps[i].Commit(s.Context()); err != nil {
 			s.Error(err)
 		}
 	})
@@ -393,4 +404,151 @@ func TestAHostThatAbortsWithoutItsFirstHostSeesEveryAbort(t *testing.T) {
 			s.Errorf("with no restart, one host saw steps %v, and the other %v", seen[0], seen[1])
 		}
 	})
+}
+
+func TestAWillIsLeftForAHostWhoseFirstHostHasCrashed(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1), s.boot(2, 0), s.boot(2, 1)}
+		jobs, _ := s.joinAll(JobConfig{MinSites: 2, Patience: time.Hour}, hosts...)
+		first, _ := jobs[4].Begin(s.Context())
+		second, _ := jobs[5].Begin(s.Context())
+		first.Seal()
+		voteThenLoseTouch(s, jobs[:5], func(from, to mesh.Host) bool { return (from.Site == 2) != (to.Site == 2) }, second.Seal)
+		hosts[4].kill()
+		together(4, func(i int) { jobs[i].Close() })
+		time.Sleep(3 * time.Second)
+		var wills []mesh.Will
+		hosts[0].driver.Do(func(now time.Time) {
+			row := &hosts[0].core.Access.Table[2]
+			row.Age, row.Ended = 0, []mesh.Ended{{Host: 0, Process: hosts[4].core.Process()}}
+			row.Hosts.Add(1)
+			wills = hosts[0].core.Collectives.Wills(now)
+		})
+		hosts[5].driver.Do(func(time.Time) { hosts[5].core.Access.Table[0].Wills = wills })
+		if err := second.Resolve(s.within(time.Minute)); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func TestAResultThatChangesDuringADoubtIsNotHandedOver(t *testing.T) {
+	perform(t, 1, 2, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1))
+		step, _ := jobs[1].Begin(s.Context())
+		dst := []int64{0}
+		AllReduce(s.Context(), step, groups[1], dst, []int64{42}, Sum)
+		voteThenLoseTouch(s, jobs, apart(hostOf(0, 1)), step.Seal)
+		if err := step.Commit(s.within(time.Second)); !isDoubt(err) {
+			s.Fatal(err)
+		}
+		dst[0] ^= 1
+		s.drop(nil)
+		if err := step.Resolve(s.Context()); !errors.Is(err, net.ErrClosed) || !strings.Contains(err.Error(), "changed in dst") {
+			s.Errorf("42 committed, dst holds %d, and the host is told %v", dst[0], err)
+		}
+	})
+}
+
+// Only the next view tells a/1 of the commit, and the new b/1 hears of that view first.
+func TestAFetchWaitsForAPeerThatHasYetToHearOfTheCommit(t *testing.T) {
+	perform(t, 2, 2, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1))
+		var steps [4]*Step
+		for i, job := range jobs {
+			steps[i], _ = job.Begin(s.Context())
+			AllReduce(s.Context(), steps[i], groups[i], []int64{0}, []int64{21}, Sum)
+		}
+		together(2, func(i int) { steps[i].Seal() })
+		time.Sleep(time.Second)
+		s.actors[0].kill()
+		together(2, func(i int) { steps[2+i].Seal() })
+		time.Sleep(100 * time.Millisecond)
+		s.actors[3].kill()
+		s.slowDisks(300*time.Millisecond, 0)
+		time.AfterFunc(600*time.Millisecond, func() { // the view is then being accepted
+			s.drop(func(from, to mesh.Host) bool { return from.ID == 0 && to == hostOf(0, 1) })
+			time.Sleep(5 * time.Second)
+			s.drop(nil)
+		})
+		jobs, groups = s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 1))
+		sum := make([]byte, 8)
+		if err := jobs[1].Fetch(s.within(time.Minute), groups[1], 0, sum); err != nil || sum[0] != 42 {
+			s.Errorf("it has fetched %v: %v", sum, err)
+		}
+	})
+}
+
+func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		jobs, _ := s.joinAll(elasticAt("ab", 1), s.boot(0, 0), s.boot(1, 0))
+		first, second := s.enter(jobs[0]), s.enter(jobs[1])
+		second.Seal()
+		time.Sleep(time.Second)
+		s.hold(0, 1, 500*time.Millisecond)
+		first.Seal()
+		time.Sleep(100 * time.Millisecond)
+		jobs[1].Withdraw()
+		if err := errors.Join(first.Commit(s.Context()), second.Commit(s.Context())); err != nil || len(first.Members()) != 2 || !jobs[1].Behind() {
+			s.Errorf("the step has ended among %v: %v", first.Members(), err)
+		}
+	})
+}
+
+func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		perform(t, 3, 1, func(s *stage) {
+			jobs, groups := s.joinAll(elasticAt("abc", minSites), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+			steps := s.beginAll(jobs, groups)
+			steps[2].Seal()
+			time.Sleep(time.Second)
+			doubter := s.actors[2]
+			wake := doubter.unplug()
+			together(2, func(i int) { _ = steps[i].Commit(s.Context()) })
+			together(2, func(i int) { jobs[i].Close() })
+			var wills []mesh.Will
+			s.actors[0].driver.Do(func(now time.Time) { wills = s.actors[0].core.Collectives.Wills(now) })
+			for _, a := range s.actors[:2] {
+				a.kill()
+				s.endLifeline(a)
+			}
+			s.endLifeline(doubter) // or an elastic job's founders would wait for it
+			s.trainAll(elasticAt("ab", minSites))
+			wake()
+			time.Sleep(3 * time.Second)
+			doubter.driver.Do(func(time.Time) { doubter.core.Access.Table[0].Wills = wills })
+			if err := steps[2].Resolve(s.within(time.Minute)); err != nil {
+				s.Errorf("with MinSites %d it is told %v", minSites, err)
+			}
+			s.until("it stops", func() bool { return jobs[2].Err() != nil })
+		})
+	}
+}
+
+func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
+	known.Issue(t, "most-first-hosts-restart", "job is lost")
+	perform(t, 3, 1, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+		steps := s.beginAll(jobs, groups)
+		steps[2].Seal()
+		time.Sleep(time.Second)
+		s.split(2)
+		for site := range mesh.Site(2) {
+			s.actors[site].kill()
+			s.train(site, 0, JobConfig{})
+		}
+		s.split()
+		if _, aborted := errors.AsType[*AbortedError](steps[2].Resolve(s.within(time.Minute))); !aborted {
+			s.Error(jobs[2].Err())
+		}
+	})
+}
+
+// beginAll has each host begin a step, with a barrier.
+func (s *stage) beginAll(jobs []*Job, groups []*Group) (steps []*Step) {
+	for i, job := range jobs {
+		step, _ := job.Begin(s.Context())
+		step.Barrier(s.Context(), groups[i])
+		steps = append(steps, step)
+	}
+	return steps
 }

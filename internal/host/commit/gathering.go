@@ -98,7 +98,7 @@ func (g *gathering) note(id uint64) {
 
 // draft returns a view as relays are to keep it, but for its number and panel.
 func (g *gathering) draft(v view, l ledger) panel.View {
-	draft := panel.View{Firsts: g.informants(), State: wire.Append(nil, wire.Newest, stored{v, l})}
+	draft := panel.View{Firsts: g.informants(), State: wire.Append(nil, wire.Oldest, stored{v, l})} // founders hash it
 	for i, e := range v.entries {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: g.cfg.Hosts[i][0], ID: e.process}, Roster: mix(e.delegate, e.roster)})
 	}
@@ -116,8 +116,19 @@ func (g *gathering) suspect() Fault {
 			return Fault{p.host.Site, Late, "a host has not joined"}
 		}
 	}
-	if f := g.cfg.faultOf(g.founding.Wait()); f.exists() && g.isFounder {
-		return f
+	f := g.foundingWait()
+	for _, p := range g.remotes {
+		if p != nil && g.isFounder {
+			f = f.or(p.state.suspect)
+		}
 	}
-	return finished.fault(g.cfg.Self)
+	return f.or(finished.fault(g.cfg.Self))
+}
+
+// foundingWait returns the relays that this delegate waits for, if it is founding a run.
+func (g *gathering) foundingWait() Fault {
+	if !g.isFounder {
+		return Fault{}
+	}
+	return g.cfg.faultOf(g.founding.Wait())
 }

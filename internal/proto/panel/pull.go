@@ -9,7 +9,7 @@ import (
 )
 
 // A relay has missed whatever hosts stored while it was down, and its disk may be old or empty. So in each life it pulls, in the
-// background: every run from its own site, and from each other site those that seat its own, are elastic, or that founders have ended.
+// background: every run from every site, since founders at any may count on it.
 // It takes views, fences and ends, which are facts. It takes no promise, acceptance or copy, so a pull never makes it a voter.
 //
 // One that runs can miss an end too, and nobody tells it again. So relays compare sums of their ends, and pull anew if those differ.
@@ -111,6 +111,16 @@ func (d *Desk) HasPulled(site mesh.Site) bool {
 	return int(site) < len(d.catching) && len(d.catching[site].sources) > 0
 }
 
+// sources returns some of the relays that this life has had everything from.
+func (d *Desk) sources() (relays []Address) {
+	for site, c := range d.catching {
+		for _, id := range c.sources[:min(len(c.sources), mostNamedSources-len(relays))] {
+			relays = append(relays, Address{mesh.Site(site), id})
+		}
+	}
+	return relays
+}
+
 // untried returns the relays of a site that are in reach, and have yet to be pulled from.
 func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
 	return slices.DeleteFunc(slices.Clone(peers.InReach(now, site)), func(id uint8) bool {
@@ -121,7 +131,9 @@ func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
 // pull asks a site for a page, if that is due.
 func (d *Desk) pull(now time.Time, site mesh.Site, peers Peers) {
 	c := d.catching[site]
-	if c.done || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
+	// In a cluster of three, founders trust a relay only once it has pulled from both others.
+	enough := c.done && c.tries == 0 && (!d.caughtUp || len(d.sources()) > 1)
+	if enough || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
 		return
 	}
 	c.vacant = !peers.Listed(site)
@@ -252,13 +264,12 @@ func pageOf(x index, request Pull) Pull {
 	for key, value := range x.tx.Scan(keyRun, request.After.key()) {
 		r := x.decode(runOf(key), value).Record
 		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
-		wanted := request.From.Site == x.site || r.View.Sites().Has(request.From.Site) || r.Elastic || r.Standing == Ended
 		full := runs == pageRuns || (runs > 0 && len(value) > records.room)
-		if full || (wanted && !r.Standing.Finished() && !records.add(r)) {
+		if full || (!r.Standing.Finished() && !records.add(r)) {
 			p.Last = last
 			break
 		}
-		if wanted && r.Standing.Finished() {
+		if r.Standing.Finished() {
 			p.Finished = append(p.Finished, Finished{r.Run, r.Elastic, r.Standing == Ended})
 		}
 		runs, last = runs+1, r.Run

@@ -23,6 +23,7 @@ def folder(lab, tmp_path_factory):
     (folder / "ray_bootstrap_config.yaml").write_text("{}")
     on_loopback = {"HOME": folder, "RAY_USAGE_STATS_ENABLED": 0, "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": 0}
     env = {"BRAID_SITES": ",".join(SITES), "GLOO_SOCKET_IFNAME": "lo", "PYTHONPATH": f"{Path(__file__).parents[1]}:{folder}"}
+    env["BRAID_JOB"] = "ray"
     command = [sys.executable, Path(__file__).with_name("ray_site.py"), folder]
     drivers = [lab.start(site, 0, command, env | on_loopback | {"RES_OPTIONS": "attempts:0"}) for site in SITES]
     assert [driver.wait(400) for driver in drivers] == [0, 0]

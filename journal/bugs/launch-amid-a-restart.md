@@ -13,8 +13,8 @@ A meeting that is cut short is begun again.
 It also had the meeting's job outlast its agents, as the world's does, which passed every stage. An independent attempt to break that launched a site again during the pause.
 Its rank had no ticket and took no roll call, so every site hung until its timeout. That was worse, and was undone.
 
-**Open.** From the meeting's commit until all have joined the world, about a second, [the meeting's job watches for deaths](death-after-the-meeting.md), and takes an agent's restart for one. The sites raise `JobLostError`, and must be launched again.
+**The last stage.** From the meeting's commit until all have joined the world, [the meeting's job watches for deaths](death-after-the-meeting.md), and took an agent's restart for one. It cannot tell that from a new launch. So each site then sends a message to the mailboxes that met, and raises only if one has gone. A launch that dies after that message, and before it has joined, is waited for until the timeout.
 
 **Cost.** A launch beside a daemon that was stopped for good waits for its timeout, with a warning. `braid.join` and `Elastic` still raise if they find no agent at first.
 
-**Test.** `python/tests/test_upgrade_launch.py`, where `test_a_restart_only_delays_the_joining_of_the_world` is expected to fail.
+**Test.** `python/tests/test_upgrade_launch.py`.

@@ -3,7 +3,6 @@
 import sys
 import time
 
-import pytest
 from conftest import PYTHON, eventually
 from test_upgrade import stopped
 
@@ -72,7 +71,19 @@ def test_a_site_that_is_launched_again_as_its_agent_restarts_meets_the_others(la
     assert (east.wait(60), west.wait(60)) == (0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: launch-amid-a-restart")
 def test_a_restart_only_delays_the_joining_of_the_world(lab, tmp_path):
-    if not restart_at_each(lab, tmp_path, "world"):
-        pytest.fail("a rank has raised")
+    assert restart_at_each(lab, tmp_path, "world")
+
+
+def test_a_new_launch_does_not_pass_for_that_restart(lab, tmp_path):
+    east, west = (launch(lab, tmp_path, site, "world") for site in ("east", "west"))
+    eventually((tmp_path / "world").exists)
+    with stopped(lab, "west/0"):
+        west.terminate()
+        west.wait()
+    west = launch(lab, tmp_path, "west", "world")
+    try:
+        assert east.wait(120) == 1
+    finally:
+        for rank in east, west:
+            rank.terminate()

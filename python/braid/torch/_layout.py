@@ -25,7 +25,7 @@ from typing import Any, Callable, Iterable, Iterator, NamedTuple, Sequence
 import numpy as np
 
 from .._connection import Connection, once_started
-from .._mail import Mailbox
+from .._mail import Delivery, Mailbox
 from .._threads import in_background
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
@@ -36,6 +36,7 @@ _QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after long
 _POLL = 0.02  # seconds between looks at a store, which cannot say when a key has changed
 _ROUND = 0.5  # seconds between looks at whether every launch still lives, while a job is being joined
 _LAST_JOIN = 2.0  # seconds for a join to end here, if a rank has gone straight after its own
+_GREETINGS = -2  # in place of a group's number. Nothing receives them
 _DIED = "a launch has ended since the sites met, and before all had joined: launch every site again"
 _names: Counter[str] = Counter()
 
@@ -66,7 +67,7 @@ def _unpack(data: bytes) -> list[Card]:
     return [Card(*card) for card in json.loads(zlib.decompress(data))]
 
 
-def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
+def _stay_until_all_have_joined(meeting: Job, joining: Future[Job], greet: Callable[[], list[Delivery]]) -> None:
     """A join waits for a rank that has never come, whatever has become of it. The meeting's job knows of a first rank's death."""
     with meeting:
         while True:
@@ -78,7 +79,14 @@ def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
             except BraidError as error:
                 if joining.done():  # the world's job will tell
                     return
-                raise JobLostError(f"{_DIED} ({error})") from error
+                if not (isinstance(error, AgentError) or (isinstance(error, AbortedError) and error.cause == "restarted")):
+                    raise JobLostError(f"{_DIED} ({error})") from error
+                break
+    # To that job, an agent's restart looks like a new launch. Only the launches that met can take a message.
+    greetings = greet()
+    while not wait([joining], _ROUND).done:
+        if errors := [greeting.error for greeting in greetings if greeting.error]:
+            raise JobLostError(f"{_DIED} ({errors[0]})") from errors[0]
 
 
 class Run:
@@ -207,7 +215,7 @@ class Layout:
                     raise JobLostError(store.get(f"{key}/lost").decode())
             try:
                 if meets:
-                    _stay_until_all_have_joined(meeting, joining)
+                    _stay_until_all_have_joined(meeting, joining, world._greet_other_sites)
             except JobLostError as lost:
                 store.set(f"{key}/lost", str(lost))
                 raise
@@ -217,6 +225,10 @@ class Layout:
         world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox, len(cards) > len(self.cards))
         world._watch = watch
         return world
+
+    def _greet_other_sites(self) -> list[Delivery]:
+        peers = [ranks[0] for ranks in self.by_site.values() if ranks is not self.neighbours]
+        return [self.mailbox.send(_GREETINGS, self.rank, peer, self.cards[peer].address, 0, np.empty(0, np.uint8)) for peer in peers]
 
     def part(self, ranks: Sequence[int], job: Job) -> Layout:
         """A new group of some of these ranks, this one among them. It borrows the mailbox, and hears of a death from this group's job."""

@@ -8,7 +8,7 @@
 
 **Fix.** Two ranks that have both loaded a parameter must agree. All that `load_state_dict()` takes counts, unless it is a copy of a model of that process. The three other readers are followed, for copies by hand.
 
-**Tried.** Refusing every difference would close the rest, but would refuse unseeded scripts, which most are.
+**Tried.** Refusing every difference would close the rest, but would refuse unseeded scripts, which most are. The first form hung `numpy.load()` in a forked worker, where it gave work to PyTorch's threads.
 
 **Open.** A checkpoint that yet another reader gives, and that is copied in by hand under a seed for each site, is the same to Braid as a random start. `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail.
 

@@ -2,6 +2,8 @@
 
 import functools
 import json
+import subprocess
+import sys
 
 import pytest
 import torch
@@ -29,3 +31,21 @@ def test_an_older_checkpoint_is_found_whatever_copies_it(lab, tmp_path):
     if (ends := run(lab, tmp_path, functools.partial(copied_from_text, tmp_path))) == [None, None]:
         pytest.fail("it has passed for a random start")
     assert failed(ends, "DivergedError", "bias")
+
+
+ARRAYS = """
+import multiprocessing, sys, numpy as np, torch, braid.torch
+torch.set_num_threads(2)
+torch.ones(1 << 20).sum()
+for array in np.array([{}]), np.array(["a"]), np.ones(2, ">f4"), np.ones((2, 3)).T, np.ones(0), np.array(1.0), np.ones(1 << 20):
+    np.save(sys.argv[1], array)
+    assert np.array_equal(np.load(sys.argv[1], allow_pickle=True), array)
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply_async(np.load, [sys.argv[1]]).get(60)
+"""
+
+
+def test_numpy_reads_any_array_and_in_a_forked_worker(tmp_path, monkeypatch):
+    """PyTorch's threads do not survive a fork, so there no work may be given to them."""
+    monkeypatch.setenv("BRAID_AGENT", str(tmp_path / "agent"))
+    subprocess.run([sys.executable, "-c", ARRAYS, tmp_path / "array.npy"], check=True)

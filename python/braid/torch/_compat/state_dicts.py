@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import json
+import multiprocessing
 import os
 import sys
 import threading
@@ -45,7 +46,8 @@ def after_each_read(read: Callable[[list[Any]], None]) -> None:
 
 
 def _array_as_tensor(array: Any, *args: Any, **kwargs: Any) -> list[Any]:
-    return [torch.from_dlpack(array)]
+    """A vector is digested whole, by PyTorch's threads, which would hang in a forked worker. A row is only sampled."""
+    return [torch.from_dlpack(array if multiprocessing.parent_process() is None else array.reshape(1, -1))]
 
 
 def _storage_as_tensor(storage: Any, *args: Any) -> list[Any]:

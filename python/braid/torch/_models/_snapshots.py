@@ -43,7 +43,7 @@ class Weights:
     def were_written(self, parameters: Iterable[Tensor]) -> bool:
         """Whether these are other parameters, or one that is trained has been written in place."""
         now = [parameter for parameter in parameters if not parameter.is_meta]
-        is_replaced = set(map(id, now)) != set(map(id, self._parameters))
+        is_replaced = not set(map(id, now)).issubset(map(id, self._parameters))
         return is_replaced or any(own_version_of(p) != self._versions[id(p)] for p in now if id(p) in self._versions)
 
     def differ(self) -> bool:

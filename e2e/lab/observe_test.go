@@ -81,10 +81,15 @@ func TestCommandsLookWithoutDisturbing(t *testing.T) {
 	mustContain(t, succeeds("ping", "b", "--json"), `["a","c","b"]`, "rtt_ms")
 	mustContain(t, succeeds("paths", "a", "b"), "a > c > b")
 	output, err = l.braidOn("relay/a/0", "doctor")
-	if err == nil {
-		t.Error("doctor passed a relay that cannot reach a site")
+	if err != nil {
+		t.Error("doctor failed a relay that works through another site")
 	}
 	mustContain(t, output, "0 of 2 relays answer", "firewall")
+	second := l.do(t, "fault", "cut", "link/a/c")
+	if _, err := l.braidOn("relay/a/0", "doctor"); err == nil {
+		t.Error("doctor passed a relay that cannot reach any other site")
+	}
+	l.do(t, "undo", second)
 	l.finish()
 }
 

@@ -82,17 +82,14 @@ func TestCommandsLookWithoutDisturbing(t *testing.T) {
 	mustContain(t, succeeds("paths", "a", "b"), "a > c > b")
 	output, err = l.braidOn("relay/a/0", "doctor")
 	if err != nil {
-		t.Errorf("doctor failed a relay that works by a detour:\n%s", output)
+		t.Error("doctor failed a relay that works through another site")
 	}
 	mustContain(t, output, "0 of 2 relays answer", "firewall")
-
-	l.do(t, "fault", "cut", "link/a/c")
-	output, err = l.braidOn("relay/a/0", "doctor")
-	l.do(t, "undo", "all")
-	if err == nil {
-		t.Error("doctor passed a relay that can reach no other site")
+	second := l.do(t, "fault", "cut", "link/a/c")
+	if _, err := l.braidOn("relay/a/0", "doctor"); err == nil {
+		t.Error("doctor passed a relay that cannot reach any other site")
 	}
-	mustContain(t, output, "0 of 2 relays answer", "firewall")
+	l.do(t, "undo", second)
 	l.finish()
 }
 

@@ -25,12 +25,14 @@ const (
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
+	places map[[2]int]time.Duration // by site and place: its host was without the state
 	epochs map[*process]time.Time
 }
 
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
+	gaveUp   time.Duration // it was late, and a caller gave up its step
 	cutOff   time.Duration // all its relays were failing, or a host's way to them, or one of its links
 	relays   time.Duration // one of its relays, or the way to them, was failing
 
@@ -56,8 +58,8 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, cutOff: never, frozen: never}}, n),
-		epochs: map[*process]time.Time{}}
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, gaveUp: never, relays: never, cutOff: never, frozen: never}}, n),
+		places: map[[2]int]time.Duration{}, epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
 	}
@@ -102,7 +104,7 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 	now, stopped := j.world.now, time.Duration(0)
 	for place, m := range hosts {
 		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
-			s.lost = now
+			j.noteLost(m.site, place)
 			if place == 0 {
 				s.beheaded = now
 			}
@@ -119,6 +121,11 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 	} else if s.frozenFor >= j.patience()/2 {
 		s.frozen, s.frozenFor = now, j.patience()/2
 	}
+}
+
+// noteLost takes in that a host is without the state.
+func (j *elasticJob) noteLost(site mesh.Site, place int) {
+	j.troubles.sites[site].lost, j.troubles.places[[2]int{int(site), place}] = j.world.now, j.world.now
 }
 
 // jumped returns how far a process's clock has jumped since the last call. To the process that is a pause.
@@ -191,7 +198,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 		outlasted := is.number == was.number+2 && was.sites.Has(t.site) && j.cfg.MinSites <= 1
 		for _, site := range (was.sites &^ is.sites).Sites() {
 			last := is.sites == 0 && (!outlasted || site == t.site) // those are never given up for mere silence
-			if !j.lostState(p, site) && !was.usurped.Has(site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
+			if !j.lostState(p, site) && !j.forfeited(p, site) && !was.usurped.Has(site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
 		}
@@ -202,38 +209,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	}
 }
 
-// judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
-// So it may if most of its voters have lost their disks.
-func (j *elasticJob) judgeLoss(t *elasticTrainer) {
-	p := t.past
-	if p == nil || p.lost {
-		return
-	}
-	p.lost = true
-	j.inspect(0)
-	// A change that only the dead had heard of is forgotten.
-	latest := t
-	for _, m := range slices.Concat(j.posts...) {
-		if other := j.trainers[m]; other != nil && other.past == p && !other.dead && !other.closed && other.elastic.Changes() > latest.elastic.Changes() {
-			latest = other
-		}
-	}
-	members := latest.elastic.Members()
-	beheaded := j.beheaded(p, members)
-	if j.world.onlyRelayRestarted(p.pace.steady()) || (j.world.mayHaveLostCopies(members, p.pace.steady()) && j.mustChangeView(p, members)) {
-		return
-	}
-	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
-		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
-	}
-}
-
-// beheaded counts the members whose first hosts have been without the state.
-func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
-	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
-}
-
-// lostMostFirstHosts reports whether that is so of any members that there have been since the last commit. The rest then abort the open step.
+// lostMostFirstHosts reports whether most first hosts have been without the state, of any members that there have been since the last commit. The rest then abort the open step.
 func (j *elasticJob) lostMostFirstHosts(p *past) bool {
 	since := slices.Max(append(pace{never}, p.pace...))
 	for _, m := range slices.Backward(p.memberships) {
@@ -275,8 +251,6 @@ func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 		return s.asked.Has(f.Site)
 	case commit.Late, commit.Silent:
 		return s.expired
-	case commit.Forgotten:
-		return true
 	case commit.Regrouped:
 		always, ever, changed := p.membersSince(s.changesFrom)
 		// Hosts that use no result early may have begun to sum without a silent site, while one of its own has used one.

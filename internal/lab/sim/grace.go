@@ -82,6 +82,9 @@ func (j *elasticJob) missedGrace(p *past, site mesh.Site, members mesh.SiteSet) 
 	if j.cfg.Grace == 0 || members.Len() <= fewest || len(p.commits) == 0 {
 		return false
 	}
+	if j.troubles.sites[site].frozenFor >= j.cfg.Grace { // a host that stops after its seal holds up the step's next run
+		return true
+	}
 	for step := range p.steps {
 		var sealed []time.Duration
 		for _, other := range members.Sites() {
@@ -112,6 +115,11 @@ func (j *elasticJob) judgeFetch(t *elasticTrainer) {
 func (a *elasticAttempt) noteForfeit() {
 	t, j := a.trainer, a.trainer.job
 	if j.cfg.Grace > 0 && !a.step.Replayed() && !t.elastic.Members().Has(t.site) {
-		j.troubles.sites[t.site].lost = j.world.now
+		j.troubles.sites[t.site].gaveUp = j.world.now
 	}
+}
+
+// forfeited reports whether that has happened since the site last had the state. It explains the loss of its seat and state, and no abort.
+func (j *elasticJob) forfeited(p *past, site mesh.Site) bool {
+	return j.troubles.sites[site].gaveUp >= p.proven[site]
 }

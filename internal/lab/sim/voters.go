@@ -157,10 +157,10 @@ func (w *world) lacksHolders(sites mesh.SiteSet) bool {
 
 func (m *machine) restartedSince(t time.Duration) bool { return m.lives > 1 && m.process.started >= t }
 
-// mayLackWitness reports whether a job is on one site, where a relay has restarted and no two are well, and half of its vouchers ail.
+// mayLackWitness reports whether a job is on one site, whose only relay that is well has restarted, and half of its vouchers ail.
 func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
 	own, others := w.relaysAt(sites, 3)
-	restarted := slices.ContainsFunc(own, func(m *machine) bool { return m.restartedSince(steady) })
+	restarted := slices.ContainsFunc(own, func(m *machine) bool { return m.restartedSince(steady) && !w.ailing(m) })
 	return sites.Len() == 1 && restarted && w.countWell(own) < 2 && 2*w.countWell(others) <= len(others)
 }
 

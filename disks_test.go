@@ -64,6 +64,28 @@ func (s *stage) failDisks(err error, site mesh.Site, ids ...int) {
 	s.eachRelay(site, ids, func(r *stagedRelay) { r.disk.Fault = err })
 }
 
+// publish gives the cluster file a revision, at every relay and at the hosts that start from now on.
+func (s *stage) publish(revision uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.revision = revision
+	for _, r := range slices.Concat(s.relays...) {
+		if r.desk != nil {
+			r.desk.Edition = s.edition()
+		}
+	}
+}
+
+func (s *stage) edition() panel.Edition { return panel.EditionOf(s.revision, s.relayIDs()) }
+
+func (s *stage) relayIDs() [][]uint8 {
+	ids := make([][]uint8, len(s.relays))
+	for _, r := range slices.Concat(s.relays...) {
+		ids[r.Site] = append(ids[r.Site], r.Relay)
+	}
+	return ids
+}
+
 // refuseUnlisted has hosts hear only the relays in their own cluster files, as if their relays had the same.
 func (s *stage) refuseUnlisted() {
 	s.mu.Lock()
@@ -138,7 +160,7 @@ func (r *stagedRelay) start() {
 		})
 	}
 	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), func() { after(0, work) })
-	r.desk = desk
+	r.desk, desk.Edition = desk, s.edition()
 	var tick func()
 	tick = func() {
 		desk.Tick(time.Now(), len(s.relays), r)

@@ -28,7 +28,7 @@ func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 62))
 			perform(t, 1+r.IntN(4), 1, func(s *stage) {
 				s.setRelays(1 + r.IntN(min(8/len(s.hosts), 6)))
-				s.revision = 2
+				s.publish(2)
 				s.letRelaysMeet()
 				(&launcher{stage: s, Rand: r, odds: []float64{0.15, 0.3, 0.6, 1}[r.IntN(4)], minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
 			})
@@ -136,7 +136,7 @@ func (l *launcher) sendAway(away []bool) {
 
 // relaunch may give the hosts a cluster file from before the sites that they do not list.
 func (l *launcher) relaunch() {
-	old := l.current != nil && l.listed < len(l.hosts) && len(l.relays[0]) > 3 && l.IntN(2) == 0
+	old := l.current != nil && l.listed < len(l.hosts) && l.IntN(4) == 0
 	l.Log(time.Now().Format(time.TimeOnly), "launch:", l.job(l.listed).Hosts, "MinSites", l.minSites, "old file", old)
 	l.current = nil
 	for site := range mesh.Site(l.listed) {

@@ -93,13 +93,7 @@ func (s *stage) bootWithFile(site mesh.Site, id, sites int, revision uint32) *ac
 	e.closed, e.stop = context.WithCancel(context.Background())
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts[:sites]), Relays: []uint8{0},
 		Credentials: badge.Of(hostOf(site, id)), Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
-	relays := make([][]uint8, sites)
-	for site := range relays {
-		for id := range s.relays[site] {
-			relays[site] = append(relays[site], uint8(id))
-		}
-	}
-	e.core.SetRelaysOfSites(relays)
+	e.core.SetRelaysOfSites(s.relayIDs()[:sites])
 	e.core.Access.Revision = revision
 	e.core.Access.Attach(0, a)
 	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))

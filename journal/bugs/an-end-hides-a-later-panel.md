@@ -15,5 +15,8 @@ That alone would let one dead relay stop the relaunch of any job on one or two s
 **Cost.** A relaunch after a crash waits if every site has a dead relay, or for an elastic run all but one, and two are dead in all. An elastic job on two sites of two relays, with one dead at each, commits but cannot change its hosts.
 
 **Tried in vain.** Counting only the job's own sites' relays, if they are four. A sole member with two of four dead then took no site in.
+Asking every relay for a sole member that is known only by its claim. One launch that timed out then made the next wait for any dead relay, as an independent check showed.
+
+An elastic relaunch can also wait for one dead relay if a site's only one has restarted. That is needed: those two may have been the quorum that chose a successor, and the restarted disk may be old.
 
 **Test.** `TestFoundersAreNotMisledByRelaysThatSawOnlyAHostsEnd`, `TestAFounderIsNotMisledByTheOldDiskOfASoleMemberThatHasMovedAway`, `TestAJobOnFewSitesChangesItsHostsOnlyOnceThreeRelaysKnowItsPanel`, `naming/model/latest.pml`.

@@ -6,13 +6,16 @@
 
 **Cause.** Three places each took a host or a relay that the file lacked for one that had been removed.
 
-**Fix.** A view has the revision of a file that lists its seats and voters. A node counts as removed only under a file that is as new as that, and as any that another node reports (`naming/revision.go`).
-A founder with an older one waits once it has found a run, and says which revision it needs.
+**Fix.** A view has the revision of a file that lists its seats and voters, and a node counts as removed only under a file that is as new (`naming/revision.go`).
+And each relay's answer has its own file's revision, with a hash of its relays. A host whose list is outdated founds nothing and counts no voucher. It says which revision it needs.
 
-**Cost.** Protocol 3 has one more field. While a new file is being published, a relaunch after a crash waits until the first hosts have it.
+**Cost.** Protocol 3 has two more fields. While a change of relays is being published, a launch waits until its first hosts have it.
+
+**The first fix** waited only once a run had been found, and then for any newer revision. An independent check forked it twice on real processes: an old file's registrars had never heard of the run,
+and an old file's only voucher had missed the fence. It also stopped a relaunch with a new cap that had reached one relay.
 
 **Not enough.** Asking only whether the site's relays report a newer file. They may share the founder's.
 
 **Left.** A site that is put back whole, with every file and disk, sees just what it would had the others never been added.
 
-**Test.** `TestAFounderWithAnOldClusterFileWaitsForTheNewOne`, `TestDrawnLaunchesLeaveOneRun`.
+**Test.** `TestAFounderWithAnOldClusterFileWaitsForTheNewOne`, `TestAFounderWhoseClusterFileLacksRelaysWaitsThoughItFindsNoRun`, `TestAReplacedProcessIsNotVouchedForByTheRelaysOfAnOldClusterFile`, `TestANewClusterFileWithTheSameRelaysStopsNoRelaunch`, `TestDrawnLaunchesLeaveOneRun`.

@@ -38,6 +38,7 @@ type delegate struct {
 	sightedFirst, sightedLast time.Time // see believes
 	founding                  *naming.Founding
 	awaited                   Fault // why a founder waits, if it does
+	lastAwaited               Fault // or last did, before another gave up
 
 	wounds   wounds                  // what it tells its hosts
 	reserves map[mesh.Host]time.Time // see noteReserve
@@ -341,6 +342,9 @@ func (d *delegate) suspect() Fault {
 		if !e.Knows() && c.latest.suspect.Cause == Silent { // another founder waits for relays
 			return c.latest.suspect
 		}
+	}
+	if !e.Knows() && d.lastAwaited.exists() {
+		return d.lastAwaited
 	}
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}
 }

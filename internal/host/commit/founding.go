@@ -185,6 +185,7 @@ func (d *delegate) found() bool {
 	}
 	run, whole, done := d.founding.Advance(e.post.now, first.draft(), words)
 	d.site.word, d.awaited = d.founding.Word(), e.cfg.faultOf(d.founding.Wait())
+	d.lastAwaited = d.awaited.or(d.lastAwaited)
 	if d.founding.Replaced() {
 		e.Dismiss()
 	}

@@ -29,6 +29,8 @@ type Cluster interface {
 	RelaysUp(mesh.Site) []uint8
 	// Revisions returns that of this host's cluster file, and the newest that any node is known to have.
 	Revisions() (own, newest uint32)
+	// RelaysOutdated reports whether a relay has answered with a newer file, which lists other relays.
+	RelaysOutdated() bool
 }
 
 func (c *Config) site() mesh.Site { return c.Self.Host.Site }

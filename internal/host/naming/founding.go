@@ -148,7 +148,7 @@ func (f *Founding) Search(now time.Time) (answered, vacant bool) {
 	f.search.tick(now)
 	missing := f.cfg.lackOfRegistrars(f.search.look.complete.has)
 	f.wait, f.due = awaitRelays("the job is found", missing).or(f.search.lack(0)), f.search.look.due
-	return len(missing) == 0, !f.wait.Exists()
+	return len(missing) == 0 && !f.cfg.Cluster.RelaysOutdated(), !f.wait.Exists()
 }
 
 // begin starts afresh if the draft and the words give the run another id.
@@ -201,7 +201,8 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 	if len(own) == 0 { // it needs a voter too
 		missing = f.cfg.relaysOf(mesh.SetOf(site))
 	}
-	f.wait = awaitRelays(toFound, without(missing, f.claim.complete.has)).or(awaitRelays(toFound, f.claim.complete.awaited(&f.claim.asker, site)))
+	f.wait = f.cfg.lackOfRelayList().or(awaitRelays(toFound, without(missing, f.claim.complete.has))).
+		or(awaitRelays(toFound, f.claim.complete.awaited(&f.claim.asker, site)))
 	if len(missing) > 0 {
 		f.wait = f.wait.or(Wait{Site: missing[0].site, For: "its relays take no new job: " + f.refusal.String()})
 	}

@@ -143,7 +143,7 @@ func (k *Keeper) Wait() Wait {
 		return Wait{}
 	}
 	const toCommit = "a step commits; start one of them"
-	return k.vouchersWait().or(awaitRelays(toCommit, k.unshared())).or(awaitRelays(toCommit, k.ownRelays()))
+	return k.vouchersWait().or(k.awaitWord(toCommit, k.unshared())).or(awaitRelays(toCommit, k.ownRelays()))
 }
 
 // Tick does what is due.

@@ -99,8 +99,10 @@ func wholeSitesToKnow(elastic bool) int {
 }
 
 // spreads reports whether a view has so few sites that one dead relay would leave too few of them whole, though the cluster has relays to spare.
+// A panel that cannot move is known with its view. But founders may know only the claim of a sole member's first.
 func (c *Config) spreads(v panel.View, elastic bool) bool {
-	return len(v.Seats) <= wholeSitesToKnow(elastic) && c.movable(v) && len(c.witnesses(v)) >= leastWitnesses
+	mayBeUnknown := c.movable(v) || (elastic && alone(v) && v.Number <= 1)
+	return len(v.Seats) <= wholeSitesToKnow(elastic) && mayBeUnknown && len(c.witnesses(v)) >= leastWitnesses
 }
 
 // lackOfSpread returns the witnesses that lack a view's present panels, while too few have them for it to get a successor.
@@ -147,7 +149,7 @@ func hasOneVoter(p panel.Panel) bool { return len(p.Voters) == 1 }
 // restsOnOneDisk reports whether a view has a single voter, which is not known to have run ever since.
 func (c *Config) restsOnOneDisk(v panel.View, heard attendance) bool {
 	if v.Number == 0 {
-		return len(c.relaysOf(v.Sites())) == 1
+		return len(c.relaysOf(v.Sites())) == 1 && !c.spreads(v, true)
 	}
 	return slices.ContainsFunc(v.Panels, func(p panel.Panel) bool { return hasOneVoter(p) && heard.restarted(p.Voters[0]) })
 }

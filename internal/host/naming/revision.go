@@ -1,6 +1,7 @@
 package naming
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,15 +12,10 @@ import (
 // A node that a host's cluster file lacks may have been removed, or may have been added since.
 // Only a file that is as new as the view which names that node can tell.
 
-// revisions returns that of the host's cluster file, and the least that can speak of a view. One from protocol 2 has no revision, so other nodes' count too.
-func revisions(c Cluster, v panel.View) (own, needed uint32) {
-	own, newest := c.Revisions()
-	return own, max(v.Revision, newest)
-}
-
+// isCurrent reports whether the host's is. A view from protocol 2 has no revision, so other nodes' stand in.
 func isCurrent(c Cluster, v panel.View) bool {
-	own, needed := revisions(c, v)
-	return own >= needed
+	own, newest := c.Revisions()
+	return own >= cmp.Or(v.Revision, newest)
 }
 
 // HostRemoved reports whether a host that a view names is known to have left the cluster.
@@ -35,10 +31,22 @@ func RelayRemoved(c Cluster, v panel.View, voter panel.Voter) bool {
 
 // lackOfFile has a founder wait while its cluster file is too old to say who may be in a view.
 func (c *Config) lackOfFile(v panel.View) Wait {
-	own, needed := revisions(c.Cluster, v)
-	if own >= needed {
-		return Wait{}
+	if len(v.Seats) == 0 || isCurrent(c.Cluster, v) {
+		return c.lackOfRelayList()
 	}
-	return Wait{Site: c.site(), For: fmt.Sprintf("a job of this name may be running, and host %d has revision %d of the cluster file; give it revision %d",
-		c.Self.Host.ID, own, needed)}
+	return c.awaitFile(v.Revision)
+}
+
+// lackOfRelayList has a host wait while the quorums that it would draw from its cluster file need not meet other hosts'.
+func (c *Config) lackOfRelayList() Wait {
+	if c.Cluster.RelaysOutdated() {
+		return c.awaitFile(0)
+	}
+	return Wait{}
+}
+
+func (c *Config) awaitFile(least uint32) Wait {
+	own, newest := c.Cluster.Revisions()
+	return Wait{Site: c.site(), For: fmt.Sprintf("host %d could miss another run of this job: it has revision %d of the cluster file; give it revision %d",
+		c.Self.Host.ID, own, max(least, newest))}
 }

@@ -111,6 +111,9 @@ func (s *search) abandoned() (runs []panel.RunID) {
 
 // lack returns why the job may be running already.
 func (s *search) lack(founders mesh.SiteSet) Wait {
+	if wait := s.cfg.lackOfRelayList(); wait.Exists() {
+		return wait
+	}
 	for i, hosts := range s.cfg.Cluster.Hosts() {
 		site := mesh.Site(i)
 		switch awaited := s.look.complete.awaited(&s.look.asker, site); {

@@ -76,8 +76,16 @@ func (k *Keeper) needsVouchers() bool {
 	return k.sole() && (!slices.ContainsFunc(k.voters, k.inListedLife) || (k.cfg.Elastic && len(k.listed()) == 1))
 }
 
+// wordOf returns what a relay has said, unless founders with a newer cluster file may have other vouchers.
+func (k *Keeper) wordOf(r relay) voucher {
+	if !k.view.Sites().Has(r.site) && k.cfg.Cluster.RelaysOutdated() {
+		return voucher{}
+	}
+	return k.vouchers.of[r]
+}
+
 func (k *Keeper) hasVouched(r relay) bool {
-	return k.vouchers.doubted != 0 && k.vouchers.of[r].last >= k.vouchers.doubted
+	return k.vouchers.doubted != 0 && k.wordOf(r).last >= k.vouchers.doubted
 }
 
 // remembers is true of a relay that has never been heard: only an answer shows a disk to be lost.
@@ -113,32 +121,40 @@ func (k *Keeper) doubtful() bool {
 
 // Lost reports whether it would stay so even if every relay of the cluster answered.
 func (k *Keeper) Lost() bool {
-	return k.standing < panel.Fenced && k.doubtful() && !k.vouchedBy(func(relay) bool { return true })
+	return k.standing < panel.Fenced && k.doubtful() && !k.cfg.Cluster.RelaysOutdated() && !k.vouchedBy(func(relay) bool { return true })
+}
+
+// awaitWord is awaitRelays for some whose word may not count.
+func (k *Keeper) awaitWord(purpose string, relays []relay) Wait {
+	if len(relays) == 0 {
+		return Wait{}
+	}
+	return k.cfg.lackOfRelayList().or(awaitRelays(purpose, relays))
 }
 
 func (k *Keeper) vouchersWait() Wait {
 	if !k.doubtful() {
 		return Wait{}
 	}
-	return awaitRelays("one that has restarted can speak for the job", without(k.cfg.witnesses(k.view), k.hasVouched))
+	return k.awaitWord("one that has restarted can speak for the job", without(k.cfg.witnesses(k.view), k.hasVouched))
 }
 
 // unspread returns the relays of which more must store a view's panels.
 func (k *Keeper) unspread(v panel.View) []relay {
-	return k.cfg.lackOfSpread(v, func(r relay) bool { return !v.Stamp().After(k.vouchers.of[r].stamp) })
+	return k.cfg.lackOfSpread(v, func(r relay) bool { return !v.Stamp().After(k.wordOf(r).stamp) })
 }
 
 const toChange = "the job's hosts change; start them, even with new disks"
 
 // SuccessorWait returns why a view may not get a successor yet, if it may not: a single old disk could choose it, or founders could miss the panel that did.
 func (k *Keeper) SuccessorWait(v panel.View) Wait {
-	wait := awaitRelays(toChange, k.unspread(v))
+	wait := k.awaitWord(toChange, k.unspread(v))
 	switch {
 	case !slices.ContainsFunc(v.Panels, hasOneVoter):
 	case k.unsure || k.doubtful():
-		return k.vouchersWait().or(awaitRelays(toChange, k.ownRelays()))
+		return k.vouchersWait().or(k.awaitWord(toChange, k.ownRelays()))
 	case !k.cfg.Elastic && k.vouchers.doubted != 0 && !slices.ContainsFunc(k.voters, k.inListedLife): // it may have chosen for another process
-		return wait.or(awaitRelays(toChange, without(k.cfg.witnesses(v), k.hasVouched)))
+		return wait.or(k.awaitWord(toChange, without(k.cfg.witnesses(v), k.hasVouched)))
 	}
 	return wait
 }
@@ -148,7 +164,7 @@ func (k *Keeper) unshared() []relay {
 	if !k.chosenByOne {
 		return nil
 	}
-	return k.cfg.lackOfSecond(k.view, func(r relay) bool { return k.vouchers.of[r].stamp.View >= k.view.Number })
+	return k.cfg.lackOfSecond(k.view, func(r relay) bool { return k.wordOf(r).stamp.View >= k.view.Number })
 }
 
 // CopyOf returns the last that a voter has answered with, or zero.

@@ -49,6 +49,7 @@ func (p *Proposer) Renew(now time.Time, view panel.View, turn int, copyOf func(p
 	p.Pursue(now, view, turn)
 	if p.phase == prepared && p.latest == (panel.Ballot{}) {
 		r.renewed, r.pending = slices.Concat(fresh, r.renewed), nil
+		p.Rest()
 	}
 	return true
 }

@@ -31,7 +31,12 @@ func (t *Transport) RelaysUp(site mesh.Site) []uint8 {
 
 // Revisions returns that of this host's cluster file, and the newest that any site reports.
 func (t *Transport) Revisions() (own, newest uint32) {
-	return t.Access.Revision, t.Access.Table.Revision()
+	return t.Access.Revision, max(t.Access.Table.Revision(), t.newestFile.Revision)
+}
+
+// RelaysOutdated reports whether a relay has answered with a newer cluster file than this host's, which lists other relays.
+func (t *Transport) RelaysOutdated() bool {
+	return t.newestFile.Revision > t.Access.Revision && t.newestFile != panel.EditionOf(t.newestFile.Revision, t.relaysOfSites)
 }
 
 // Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
@@ -71,6 +76,9 @@ func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
 		return Invalid
 	}
 	t.unanswered[answer.Voter.Site]--
+	if answer.Edition.Revision > t.newestFile.Revision {
+		t.newestFile = answer.Edition
+	}
 	if t.OnAnswer != nil {
 		t.OnAnswer(now, answer)
 	}

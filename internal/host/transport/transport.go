@@ -162,6 +162,7 @@ type Transport struct {
 	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	newestFile    panel.Edition      // that any relay has answered with
 	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
 
 	cfg         Config

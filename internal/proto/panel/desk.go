@@ -24,6 +24,9 @@ const (
 // Desk keeps a relay's forwarding from waiting for its disk. The relay's lock guards it. Its work waits until
 // one worker takes it as a Batch, runs that outside the lock, in one transaction, and hands it to Finish.
 type Desk struct {
+	// Edition is that of the relay's cluster file, which its owner keeps up to date.
+	Edition Edition
+
 	acceptor *Acceptor // only a running batch uses it
 	wake     func()
 
@@ -103,6 +106,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 
 func (d *Desk) signed(now time.Time, a Answer) Answer {
 	a.Unfit, a.Unsaved, a.CatchingUp = d.Health(now).Unfit(), d.health.Fault != nil, d.CatchingUp(now)
+	a.Edition = d.Edition
 	if a.Verb == Claim {
 		a.Sources = d.sources()
 	}

@@ -106,6 +106,7 @@ type Answer struct {
 	Checks     uint32       // with Read: rises while the run's delegate at this site asks how it stands
 
 	Sources []Address `since:"3" most:"8"` // with Claim: relays from which this life has pulled every run
+	Edition Edition   `since:"3"`          // of the relay's cluster file
 }
 
 // These are the tags on Answer.Records and Answer.Sources.

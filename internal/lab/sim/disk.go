@@ -44,7 +44,11 @@ func (p *process) openDesk() (desk *panel.Desk) {
 		})
 	}
 	random := rand.New(rand.NewPCG(uint64(p.epoch.UnixNano()), uint64(p.lives)))
-	return panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), func() { p.after(0, work) })
+	desk = panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), func() { p.after(0, work) })
+	if n := p.world.name; n != nil && n.turns != nil {
+		desk.Edition = panel.EditionOf(newRevision, p.world.relaysOfSites())
+	}
+	return desk
 }
 
 // load replaces all that the disk holds. A disk that was failing still is.

@@ -20,6 +20,7 @@ type name struct {
 	cfg    collective.JobConfig
 	listed int        // how many of the sites the present launch has
 	ghosts []*machine // that have been given up
+	turns  *turns
 	pupils []*pupil
 	runs   []*history
 }
@@ -110,6 +111,11 @@ func (n *name) hostStarted(p *process) {
 	if n == nil || int(p.site) >= n.listed {
 		return
 	}
+	if n.turns != nil && n.world.now < time.Second { // so that the first launch too misses some relays
+		p.after(time.Second, func() { n.hostStarted(p) })
+		return
+	}
+	n.turns.giveFile(p)
 	cfg := n.cfg
 	cfg.Hosts = cfg.Hosts[:n.listed]
 	core, err := p.host.core.Collectives.Join(p.now(), cfg)

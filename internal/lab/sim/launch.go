@@ -13,7 +13,9 @@ import (
 
 // RunLaunches launches one name again and again, fixed or elastic. Processes that were given up for dead wake, alone or
 // together, often when all that met their successors has gone. So only the relays' disks can stop them.
-func RunLaunches(seed uint64, log io.Writer) (Result, error) {
+func RunLaunches(seed uint64, log io.Writer) (Result, error) { return runLaunches(seed, log, nil) }
+
+func runLaunches(seed uint64, log io.Writer, turns *turns) (Result, error) {
 	r := rand.New(rand.NewPCG(seed, 46))
 	cfg := randomConfig(r)
 	for len(cfg.hosts) > 4 {
@@ -25,12 +27,15 @@ func RunLaunches(seed uint64, log io.Writer) (Result, error) {
 	}
 	w := newWorld(seed, cfg)
 	w.log = log
-	n := &name{world: w, listed: len(cfg.hosts),
+	n := &name{world: w, turns: turns, listed: len(cfg.hosts),
 		cfg: collective.JobConfig{Name: "run", Hosts: w.everyHost(), MinSites: oneOf(r, 0, 0, 1, 1, 1+r.IntN(len(cfg.hosts)))}}
 	w.name = n
 	w.logf("relays %v, hosts %v, MinSites %d, coarse %v", w.relays, w.hosts, n.cfg.MinSites, w.coarse)
 	w.boot(oneOf(r, time.Millisecond, 300*time.Millisecond))
 	w.watchRelays()
+	if turns != nil {
+		w.after(300*time.Millisecond, func() { turns.begin(w) })
+	}
 
 	length := oneOf[time.Duration](r, 12, 20, 30) * time.Second
 	for range oneOf(r, 1, 2, 3) {
@@ -67,7 +72,12 @@ func (n *name) relaunch() func() {
 	if n.cfg.MinSites > 0 {
 		n.listed = max(n.cfg.MinSites, len(w.hostAt)-w.rand.IntN(2))
 	}
-	return w.replace(slices.Concat(w.hostAt...))
+	wake := w.replace(slices.Concat(w.hostAt...))
+	n.turns.swap(w)
+	return func() {
+		n.turns.swap(w)
+		wake()
+	}
 }
 
 func (n *name) replaceSome() func() {
@@ -146,6 +156,9 @@ func (w *world) healAll() {
 		if m != w.controllers[1] {
 			w.restore(m)
 		}
+	}
+	for _, p := range w.live(hostRole) {
+		w.name.turns.giveFile(p)
 	}
 	for a := range w.sites() {
 		for b := range a {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestSuccessionSeeds(t *testing.T) { runLongSeeds(t, RunSuccessions) }
+func TestTurnSeeds(t *testing.T)       { runLongSeeds(t, RunTurns) }
 func TestLaunchSeeds(t *testing.T)     { runLongSeeds(t, RunLaunches) }
 
 // These runs are three times as long as the others, so by default there are a third as many.

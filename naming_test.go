@@ -338,3 +338,20 @@ func TestEveryFounderNamesTheRelaysThatOneWaitsFor(t *testing.T) {
 		s.waits(s.launch(elasticAt("ab", minSites))[0], "relay 2 of b, relay 3 of b")
 	})
 }
+
+func TestAHostThatComesBackBesideNewDisksWaitsForTheSitesThatMayRunItsJob(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("abc", 2)
+		sites := s.trainAll(cfg)
+		cfg.Founding = sites[2].joined().Founding()
+		sites[2].kill()
+		s.goOn(sites[:2]...)
+		s.split(2)
+		s.emptyDisks(2)
+		sites[2] = s.train(2, 0, cfg)
+		s.waits(sites[2], "relay 0 of a")
+		s.split()
+		s.goOn(sites...)
+	})
+}

@@ -6,6 +6,8 @@
 
 **Cause.** The field was read only when a host of the old job spoke.
 
-**Fix.** Such a first host never claims the name, and believes in no other job. It asks the relays, and gives up once enough have answered and none has that job open, or once all its hosts offer to found the next. It tells its site's other hosts.
+**Fix.** Such a first host never claims the name, and believes in no other job. It asks the relays, and gives up once every site has answered and none has that job open, or once all its hosts offer to found the next. It tells its site's other hosts.
 
-**Test.** `TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther`.
+**The first fix** asked only the host's own registrars. An independent check rebuilt a site with three new disks, and it was told that a live job was lost.
+
+**Test.** `TestAHostThatComesBackBesideNewDisksWaitsForTheSitesThatMayRunItsJob`, `TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther`.

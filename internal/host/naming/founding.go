@@ -146,8 +146,15 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 // Running lacks none, and whether founders could end those that it has.
 func (f *Founding) Search(now time.Time) (answered, vacant bool) {
 	f.search.tick(now)
-	missing := f.cfg.lackOfRegistrars(f.search.look.complete.has)
-	f.wait, f.due = awaitRelays("the job is found", missing).or(f.search.lack(0)), f.search.look.due
+	look := f.search.look
+	var missing []relay
+	for _, site := range f.cfg.everySite().Sites() {
+		missing = append(missing, look.complete.awaited(&look.asker, site)...)
+	}
+	if len(missing) == 0 {
+		missing = f.cfg.lackOfRegistrars(look.complete.has)
+	}
+	f.wait, f.due = awaitRelays("the job is found", missing).or(f.search.lack(0)), look.due
 	return len(missing) == 0 && !f.cfg.Cluster.RelaysOutdated(), !f.wait.Exists()
 }
 

@@ -66,10 +66,11 @@ def test_a_requeued_job_rejoins_from_another_machine(sites, tmp_path):
     east, west = sites
     lab, everyone = east.lab, "east west north"
     arguments = ["-m", "braid.example", "--min-sites=2", "--steps=100000", "--pause=0.2"]
-    jobs = {site: site.submit(1, *arguments) for site in sites}
+    jobs = {site: site.submit(1, *arguments, BRAID_JOB="requeued") for site in sites}
     # Two sites cannot outvote a lost one, so there is a third, which needs no Slurm.
     agent = [lab.binary, "agent", "--config", lab.env("north")["BRAID_CONFIG"], "--"]
     alone = {"RANK": 0, "WORLD_SIZE": 1, "LOCAL_RANK": 0, "LOCAL_WORLD_SIZE": 1, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": 29500}
+    alone["BRAID_JOB"] = "requeued"
     with open(tmp_path / "north.out", "w") as log:
         north = lab.start("north", 0, [*agent, sys.executable, *arguments], alone | TORCH_IN_LAB, stdout=log)
 

@@ -7,6 +7,7 @@
 **Cause.** A node's only lasting copy was the file that an export replaces.
 
 **Fix.** A relay saves every list that it knows in its state directory, and reads that before it admits anyone. Sending each list under a name of its own was rejected: a Kubernetes Secret is replaced whole.
+The first form wrote only when something new was revoked. An independent check emptied the directory, and the list never came back, so the relay now looks every second.
 
 **Cost.** One small file. A disk that hangs delays a relay's start and its stop by `panel.SlowDisk`.
 

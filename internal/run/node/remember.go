@@ -26,21 +26,15 @@ func (r *Relay) rememberRevocations(ctx context.Context) (stop func()) {
 	}
 }
 
+// syncRevocations looks even when nothing new is revoked, since the directory may have been emptied or mounted again.
 func (r *Relay) syncRevocations(ctx context.Context, tried func()) {
-	var saved, warned *string // digests
-	for ; ctx.Err() == nil; drive.Sleep(ctx, time.Second) {
-		digest := r.node.Credentials.RevocationsDigest()
-		if saved != nil && *saved == digest {
-			continue
-		}
+	for failing := false; ctx.Err() == nil; drive.Sleep(ctx, time.Second) {
 		err := r.node.SyncRevocations()
 		tried()
-		if err == nil {
-			saved = &digest
-		} else if warned == nil || *warned != digest {
-			warned = &digest
+		if err != nil && !failing {
 			r.log.Warn("the relay cannot keep revocations in its state directory", "error", err)
 		}
+		failing = err != nil
 	}
 }
 

@@ -30,9 +30,11 @@ func TestARelayThatIsSentAnOlderListStillRefusesTheKeyAfterARestart(t *testing.T
 		if _, err := e.dial(thief, node, secure.Attach); err == nil {
 			t.Error("the revoked key was let in")
 		}
-		e.until("the list is saved", func() bool {
-			saved, _ := filepath.Glob(filepath.Join(filepath.Dir(node.RunsFile()), "*.pem"))
-			return len(saved) > 0
+		kept := filepath.Join(filepath.Dir(node.RunsFile()), "relay-a-0-revoked.pem")
+		e.until("the list is saved", func() bool { return os.Remove(kept) == nil })
+		e.until("it is saved again", func() bool {
+			_, err := os.Stat(kept)
+			return err == nil
 		})
 		stop()
 		e.must(os.WriteFile(list, older, 0o600))

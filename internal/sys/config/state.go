@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ func (n *Node) SyncRevocations() error {
 	kept, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if bytes.Equal(kept, n.Credentials.AllRevocations()) {
+		return nil
 	}
 	_ = n.Credentials.LearnRevocations(kept) // an earlier authority's lists are of no use
 	all := n.Credentials.AllRevocations()

@@ -13,3 +13,4 @@
 **Test.** `TestDialsThatWaitLeaveTheLinkToOthers`, `TestAHostsOwnDialsKeepNoStreamOut`.
 
 **Tried in vain.** Taking turns alone left the other stream with nothing in the simulator, with as many resends as before: the dials timed out before they were ever refused.
+Changing the limit on streams alone passed a first form of the test, and left the real case as it was: a host's dials also counted against the limit on messages that a peer has yet to acknowledge. They no longer do.

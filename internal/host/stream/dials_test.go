@@ -12,7 +12,7 @@ func TestAHostsOwnDialsKeepNoStreamOut(t *testing.T) {
 	if _, err := e.muxes[0].Listen(neglected); err != nil {
 		t.Fatal(err)
 	}
-	for range 66_000 {
+	for range 80_000 { // more than a host takes of others', even once a backlog of them has been accepted
 		e.muxes[1].Dial(e.Now, mesh.Host{Site: 0}, neglected)
 	}
 	e.connect()

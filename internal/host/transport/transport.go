@@ -249,7 +249,7 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	m.order, m.size, m.numbers = t.counter, len(m.Head)+len(m.Body), m.first[:0]
 	m.peer = t.peer(m.To)
 	m.epoch = m.peer.epoch
-	if m.Class == wire.Control {
+	if m.isNotice() {
 		m.peer.notices++
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
@@ -282,7 +282,7 @@ func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
 // Cancel withdraws a message, which may arrive all the same. Its payload is no
 // longer borrowed, and its owner hears no more.
 func (t *Transport) Cancel(m *Message) {
-	if !m.done && m.peer != nil && m.Class == wire.Control {
+	if !m.done && m.peer != nil && m.isNotice() {
 		m.peer.notices--
 	}
 	m.leaveQueue()
@@ -296,7 +296,9 @@ func (t *Transport) Cancel(m *Message) {
 	m.numbers = nil
 }
 
-// Notices returns how many control messages a host has yet to acknowledge.
+func (m *Message) isNotice() bool { return m.Class == wire.Control && !m.isRequest() }
+
+// Notices returns how many control messages, other than requests, a host has yet to acknowledge.
 func (t *Transport) Notices(h mesh.Host) int { return t.peer(h).notices }
 
 // Post sends a payload once, at once, and with no promise.

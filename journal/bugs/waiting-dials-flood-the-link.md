@@ -14,3 +14,8 @@
 
 **Tried in vain.** Taking turns alone left the other stream with nothing in the simulator, with as many resends as before: the dials timed out before they were ever refused.
 Changing the limit on streams alone passed a first form of the test, and left the real case as it was: a host's dials also counted against the limit on messages that a peer has yet to acknowledge. They no longer do.
+
+**Again.** An independent check of the fix found that 4,000 dials to a slow host held up all dials to its site for 15 s, since they shared one queue. A peer's dials beyond its first 64 now go behind other peers', which left gaps of 2 s in that case.
+
+**Still open.** They still share the site's window. `TestManyDialsToOneHostHoldUpNoneToItsNeighbour` is expected to fail, and no passing test covers that last change.
+A first form of that test had no slow host, but a link of 200 kB/s. There the neighbour's dial took over 2 s with the fix too, and why was not looked into.

@@ -49,6 +49,7 @@ type peer struct {
 	greeted      time.Time
 	unanswered   int // hellos
 	notices      int // control messages that are neither acknowledged nor cancelled
+	requests     int // likewise, and counted apart
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled

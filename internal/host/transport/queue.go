@@ -38,7 +38,7 @@ func (q *queue) take(m *Message) {
 }
 
 // mayStarve is false of collectives' chunks, whose priorities go by their age.
-func (m *Message) mayStarve() bool { return m.Class == wire.Bulk || m.spurned() }
+func (m *Message) mayStarve() bool { return m.Class == wire.Bulk || m.isRequest() || m.spurned() }
 
 // add moves a message here, from whichever queue it is in.
 func (q *queue) add(m *Message) {

@@ -20,6 +20,14 @@ const (
 
 func (m *Message) isRequest() bool { return m.Class == wire.Control && m.Topic != 0 }
 
+// countRequest puts a new request behind those to other peers, if its own has many already.
+func (m *Message) countRequest() {
+	m.peer.requests++
+	if m.peer.requests > leastRequests {
+		m.Priority = 1
+	}
+}
+
 func (m *Message) rank() wire.Class {
 	if m.isRequest() {
 		return requestRank

@@ -251,6 +251,8 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	m.epoch = m.peer.epoch
 	if m.isNotice() {
 		m.peer.notices++
+	} else if m.isRequest() {
+		m.countRequest()
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
 		m.Mode = Direct
@@ -284,6 +286,8 @@ func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
 func (t *Transport) Cancel(m *Message) {
 	if !m.done && m.peer != nil && m.isNotice() {
 		m.peer.notices--
+	} else if !m.done && m.peer != nil && m.isRequest() {
+		m.peer.requests--
 	}
 	m.leaveQueue()
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // One part of a host's traffic must not stop another that has nothing wrong with it.
@@ -127,4 +129,20 @@ func TestStreamsThatBeganWithoutAControllerFollowItsFirstPlan(t *testing.T) {
 	s.start(s.controllers[0])
 	s.wait(10 * time.Second)
 	s.expect(sentVia(from, 0, 2, 1) > 10e6, "the detour has carried %d bytes", sentVia(from, 0, 2, 1))
+}
+
+func TestManyDialsToOneHostHoldUpNoneToItsNeighbour(t *testing.T) {
+	known.Issue(t, "waiting-dials-flood-the-link", "the dial took|never came about that the dial")
+	s := begin(t, flawless(2, 1, 2, 2.5e6))
+	s.wait(3 * time.Second)
+	s.slow(s.hostAt[1][0], 125e3)
+	from := s.hostAt[0][0]
+	for range 8000 {
+		s.oneWay(from, s.hostAt[1][0], 0)
+	}
+	s.wait(time.Second)
+	f := s.oneWay(from, s.hostAt[1][1], 0)
+	began := s.now
+	s.until("the dial is answered", func() bool { return f.dialled && f.ends[0].stream.Established() })
+	s.expect(s.now-began < time.Second, "the dial took %v", s.now-began)
 }

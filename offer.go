@@ -39,7 +39,7 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 			return nil, fmt.Errorf("offer %q: %w", f.Name, err)
 		}
 		if err := parcel.Recover(e.closed, root); err != nil {
-			e.log.Warn("a copy that was cut short could not be undone", "folder", f.Path, "error", err)
+			e.warnNotUndone(f.Path, err)
 		}
 		root.Close()
 	}
@@ -50,6 +50,10 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 	folders = slices.Clone(folders)
 	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders) })
 	return l, nil
+}
+
+func (e *Endpoint) warnNotUndone(folder string, err error) {
+	e.log.Warn("a copy that was cut short could not be undone", "folder", folder, "error", err)
 }
 
 func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
@@ -108,6 +112,7 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 	}
 	defer root.Close()
 	e, destination := t.endpoint, filepath.Join(root.Name(), within)
+	t.disk.Warn = func(err error) { e.warnNotUndone(root.Name(), err) }
 	claiming, claimed := context.WithCancel(ctx)
 	go e.displaceSilent(claiming, destination, t)
 	landing, err := parcel.Land(ctx, root, within, i.Files, &t.disk)

@@ -8,11 +8,12 @@
 | The agent follows no link out of the folder that it is given | `agent/opener.go` |
 | A receiver makes each file once, and renames only what it has synced and read back with that digest | `parcel/verify.go` |
 | Each claim works in folders of its own, so no result depends on a lock | `parcel/claim.go` |
-| A folder does not have its name between two of a copy's renames | `parcel/merge.go` |
+| A merge touches only the copy's names, and those never hold old and new files together | `parcel/merge.go` |
+| An undo removes only what is still the copy's own, and replaces nothing | `parcel/undo.go` |
 
 ## Cost
 
-Seconds, on three cores of a machine whose other cores and disk were busy. So they are rough.
+Seconds, on three cores of a machine whose other cores and disk were busy. So they are rough. The third row was measured with the design that failed, below.
 
 | | ba4460d8 | With these rules |
 | --- | --- | --- |
@@ -24,6 +25,15 @@ Seconds, on three cores of a machine whose other cores and disk were busy. So th
 
 The source is read twice, and the copy once more. A commit takes one more round trip. What each of those costs by itself was not measured.
 
+## A design that failed: moving the folder aside
+
+At first a folder that existed was moved aside, filled and put back. A stand-in, made of hard links to all its files, was swapped in meanwhile, and what others wrote there was moved back afterwards.
+So a reader saw all the old files or all the new, even after a kill. But it touched every name in the folder, and what others did in two trees cannot be put together afterwards.
+It [split their checkpoints](bugs/merge-splits-a-checkpoint.md), [deleted their working folder](bugs/recovery-deletes-a-working-folder.md) and [took back later files](bugs/recovery-takes-back-later-files.md).
+Two tiny files took 33 to 47 s to enter a folder with 10,000 subfolders, and a folder of an overlay's lower layer was refused. Its drawn tests had no second writer.
+
+The merge is now in place. The price is that the folder [lacks files](bugs/folder-lacks-files-until-recovery.md) during the renames, and after a kill until recovery.
+
 ## Drawn tests
 
 ```sh
@@ -31,12 +41,14 @@ go test . -run DrawnCopies -copy-seeds 2000 -copy-first 20000 -timeout 0
 go test ./internal/host/parcel -run Drawn -seeds 2000 -first 20000 -timeout 0
 ```
 
-The first draws whole copies, with changes at either end, outages and kills. The second fails, starves or kills a receiver at any operation on its disk.
+The first draws whole copies, with changes at either end, outages and kills. The second fails, starves or kills a receiver at any operation on its disk,
+and has another program write in the folder during merges and recoveries, and between them.
 A failure leaves the old tree, or the whole new one if it came after the last rename.
 
 ## Smaller things
 
 - A folder's mode is now in the stamp, so a resumed copy does not keep the old one. A folder's `fsync` that gives `EINVAL` is excused. Neither has a test.
 - The lock is closed before its folder is removed. Copies to exFAT on FUSE then left no partial folder.
+- NFS and FUSE keep a deleted file in its folder while it is open. Replaced files that are held so go to the partial folder, for a later copy to remove. The test only imitates that.
 - The manual called every link to a folder an error, though one that is named as the source has always been copied. The manual was corrected.
-- Real NFS, Lustre and SMB, ext4's casefold, and a real memory limit were not tried. exFAT on FUSE stood for a file system that cannot swap folders.
+- Real NFS, Lustre and SMB, ext4's casefold, and a real memory limit were not tried. Tests refuse the flags of `renameat2`, as NFS does.

@@ -9,14 +9,8 @@ import (
 	"path"
 )
 
-// move is one rename that a copy needs: of a file, or of a folder that is new.
-type move struct {
-	Path     string // within the copy
-	Replaces bool
-}
-
-// plan returns the moves that put the copy in its place, or why that place cannot take it. It follows no link.
-func (l *Landing) plan() (moves []move, err error) {
+// plan returns the entries that need a rename, which are files and new folders, or why the place cannot take the copy. It follows no link.
+func (l *Landing) plan() (moves []Entry, err error) {
 	home, err := l.statFolder(".")
 	if err != nil {
 		return nil, err
@@ -34,7 +28,7 @@ func (l *Landing) plan() (moves []move, err error) {
 		case info != nil && !e.Mode.IsDir() && (info.IsDir() || l.isLinkToFolder(info, shown)):
 			return nil, fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
 		case info == nil || !e.Mode.IsDir():
-			moves = append(moves, move{e.Path, info != nil})
+			moves = append(moves, e)
 			continue
 		case info.Mode().Type() == fs.ModeSymlink:
 			return nil, fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
@@ -87,20 +81,29 @@ func (l *Landing) place(ctx context.Context) error {
 		return err
 	}
 	moves, err := l.plan()
-	switch {
-	case err != nil || len(moves) == 0:
+	if err != nil || len(moves) == 0 {
 		return err
-	case len(moves) > 1:
-		return l.newMerge().run(moves, l.staged(0), l.checkWhole)
 	}
 	from, to := path.Join(l.staged(0), moves[0].Path), path.Join(l.name, moves[0].Path)
-	if err := l.rename(from, to); err != nil {
+	if len(moves) == 1 && !moves[0].Mode.IsDir() {
+		if err := l.rename(from, to); err != nil {
+			return err
+		}
+		return l.syncFolders(path.Dir(to))
+	}
+	m := l.newMerge()
+	if err := m.describe(l.Entries, l.staged(0)); err != nil {
 		return err
 	}
-	if !moves[0].Replaces {
-		if err := l.checkWhole(l.name); err != nil { // the partial folder was being deleted
-			return errors.Join(err, l.rename(to, from))
+	if len(moves) == 1 { // one new folder needs no record, unless it must be taken back
+		if err := l.renameIfFree(from, to); err == nil {
+			if err := l.checkWhole(l.name); err != nil { // the partial folder was being deleted
+				return m.fail(errors.Join(err, m.begin()))
+			}
+			return l.syncFolders(path.Dir(to))
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
 		}
 	}
-	return l.syncFolders(path.Dir(to))
+	return m.run(l.staged(0), l.checkWhole)
 }

@@ -29,6 +29,7 @@ func outlastShortage(operation func() error) error {
 
 // Watch tells a disk that hangs from one that is slow. Its zero value is ready, and goroutines may share it.
 type Watch struct {
+	Warn  func(error)  // if set, it is told of old files that were kept apart when an earlier copy was undone
 	fault func() error // in tests, it comes before each operation, and may fail it
 
 	mu      sync.Mutex
@@ -118,21 +119,40 @@ func (d disk) mkdir(name string, mode fs.FileMode) error {
 	return d.watch.Do(func() error { return d.root.Mkdir(name, mode) })
 }
 
-func (d disk) mkdirAll(name string) error {
-	return d.watch.Do(func() error { return d.root.MkdirAll(name, 0o777) })
-}
-
 func (d disk) rename(from, to string) error {
 	return d.watch.Do(func() error { return d.root.Rename(from, to) })
 }
 
-var renameat2 = unix.Renameat2 // tests replace it
+var renameat2, plainRename = unix.Renameat2, (*os.Root).Rename // tests replace them
 
-// exchange swaps two names at one stroke. Some file systems, such as NFS, cannot.
-func (d disk) exchange(a, b string) error {
-	return d.with(".", unix.O_DIRECTORY, 0, func(f *os.File) error {
-		return os.NewSyscallError("renameat2", renameat2(int(f.Fd()), a, int(f.Fd()), b, unix.RENAME_EXCHANGE))
+// renameIfFree fails with fs.ErrExist if something has the name. Where a rename cannot see to that, as on NFS, it looks first.
+func (d disk) renameIfFree(from, to string) error {
+	return d.with(path.Dir(from), unix.O_PATH|unix.O_DIRECTORY, 0, func(source *os.File) error {
+		target, err := d.root.OpenFile(path.Dir(to), unix.O_PATH|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		err = renameat2(int(source.Fd()), path.Base(from), int(target.Fd()), path.Base(to), unix.RENAME_NOREPLACE)
+		if err == nil || ifSupported(err) != nil {
+			return os.NewSyscallError("renameat2", err)
+		}
+		if _, err := d.root.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fs.ErrExist)
+		}
+		return plainRename(d.root, from, to)
 	})
+}
+
+// removeIfEmpty removes nothing but an empty folder.
+func (d disk) removeIfEmpty(name string) error {
+	err := d.with(path.Dir(name), unix.O_PATH|unix.O_DIRECTORY, 0, func(f *os.File) error {
+		return os.NewSyscallError("rmdir", unix.Unlinkat(int(f.Fd()), path.Base(name), unix.AT_REMOVEDIR))
+	})
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, unix.ENOTDIR) {
+		return nil
+	}
+	return ifThere(err)
 }
 
 // remove removes a file or an empty folder, if it is there.
@@ -155,6 +175,9 @@ func (d disk) removeAll(name string) error {
 	}
 	return cmp.Or(ifThere(err), d.remove(name))
 }
+
+// isHeldOpen reports whether removeAll failed as it does on NFS and FUSE, which keep a deleted file in its folder while it is open.
+func isHeldOpen(err error) bool { return errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENOTEMPTY) }
 
 // writeFile makes a small file, which is whole and synced before it has its name.
 func (d disk) writeFile(name string, data []byte) error {

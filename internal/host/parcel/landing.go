@@ -86,6 +86,9 @@ func (l *Landing) prepare(ctx context.Context, alike string) error {
 			err = l.resume(path.Join(l.partial, name))
 		case strings.HasPrefix(name, tryPrefix):
 			err = l.removeAll(path.Join(l.partial, name))
+			if isHeldOpen(err) {
+				err = nil
+			}
 		}
 	}
 	switch {
@@ -213,7 +216,7 @@ func (l *Landing) ReadAt(p []byte, offset int64) (int, error) {
 	return l.split(p, offset, func(i int, part []byte, at int64) error {
 		err := l.read(l.staged(i), part, at)
 		if errors.Is(err, fs.ErrNotExist) {
-			err = l.read(path.Join(l.newMerge().aside, l.Entries[i].Path), part, at)
+			err = l.read(path.Join(l.newMerge().new, l.Entries[i].Path), part, at)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			err = l.read(path.Join(l.name, l.Entries[i].Path), part, at)

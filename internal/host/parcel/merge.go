@@ -10,258 +10,206 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path"
 	"slices"
-	"strconv"
-	"strings"
+	"syscall"
 )
 
-// A folder that exists takes several renames to fill, and must not have its name between them. So it is moved aside, filled, and
-// put back. It stays the same folder, for programs that are in it and mounts that are of it. Where the file system allows,
-// a stand-in with the old files has its name meanwhile (standin.go). Beside the destination:
+// A folder that exists takes several renames to fill. It never moves, and only the copy's own names in it are touched.
+// Every file that is replaced leaves before any new one comes, so those names never hold both. Beside the destination:
 //
-//	.braid-merging-HASH/ID/record        what is needed to undo the merge; synced before anything moves
-//	.braid-merging-HASH/ID/folder        the folder, or before and after that its stand-in
-//	.braid-merging-HASH/ID/replaced/N    the file that move N replaces
+//	.braid-merging-HASH/ID/record         what is needed to undo the merge (undo.go); it is renamed once that is not to be
+//	.braid-merging-HASH/ID/new/PATH       what has yet to move in
+//	.braid-merging-HASH/ID/old/PATH       the files that have moved out
+//	.braid-merging-HASH/ID/withdrawn-N    entry N, once an undo has taken it out again
 //
-// At the top of the offered folder, .braid-merging-HASH.path names the destination, for Recover.
-const mergingPrefix, pointerSuffix = ".braid-merging-", ".path"
+// Every rename is from or to ID, so a merge can make no more once another claim has renamed that.
+const mergingPrefix = ".braid-merging-"
 
-type mergeRecord struct {
-	Moves   []move
-	StandIn folderID          // zero if there is none
-	Linked  map[string]uint64 // what the stand-in was given: each one's stamp, by its path
+// change is what the record says of one of the copy's entries.
+type change struct {
+	Path     string
+	IsDir    bool
+	Old, New uint64 // the identities of what had the name, and of what was staged
+}
+
+// identity tells a folder from others, and a file from others and from its own later versions. It is 0 for nothing.
+func identity(info fs.FileInfo) uint64 {
+	switch {
+	case info == nil:
+		return 0
+	case info.IsDir():
+		return ^info.Sys().(*syscall.Stat_t).Ino
+	}
+	return stamp(info)
 }
 
 type merge struct {
 	*claim
-	mergeRecord
-	top, work, record, aside, replaced, pointer string
+	changes                     []change // in the manifest's order
+	top, work, record, new, old string
+	warning                     error // names what an undo could not put back
 }
 
 func (c *claim) newMerge() *merge {
 	top := hidden(mergingPrefix, c.name)
 	work := fmt.Sprintf("%s/%016x", top, c.id)
-	return &merge{claim: c, top: top, work: work, record: work + "/record", aside: work + "/folder", replaced: work + "/replaced",
-		pointer: hidden(mergingPrefix, c.to) + pointerSuffix}
+	return &merge{claim: c, top: top, work: work, record: work + "/record", new: work + "/new", old: work + "/old"}
 }
 
-// run makes all the moves from a staged folder, or none. check has the last word on the result, before that has its name.
-func (m *merge) run(moves []move, staged string, check func(top string) error) error {
-	m.Moves = moves
-	err := m.moveAside(path.Join(path.Dir(staged), "stand-in"))
-	if err == nil {
-		err = m.fill(staged)
+// find returns what has each of the copy's paths below top. It follows no link.
+func (m *merge) find(top string) (map[string]fs.FileInfo, error) {
+	found := map[string]fs.FileInfo{}
+	for i, c := range m.changes {
+		if parent := found[path.Dir(c.Path)]; i > 0 && (parent == nil || !parent.IsDir()) {
+			continue
+		}
+		info, err := m.look(path.Join(top, c.Path))
+		if err != nil {
+			return nil, err
+		}
+		if info != nil {
+			found[c.Path] = info
+		}
 	}
-	if err == nil {
-		err = check(m.aside)
+	return found, nil
+}
+
+// describe notes what is staged, and what has its names.
+func (m *merge) describe(entries []Entry, staged string) error {
+	for _, e := range entries {
+		m.changes = append(m.changes, change{Path: e.Path, IsDir: e.Mode.IsDir()})
 	}
-	if err == nil {
-		err = m.putBack()
-	}
+	coming, err := m.find(staged)
 	if err != nil {
-		return errors.Join(err, m.newMerge().abandon())
+		return err
+	}
+	there, err := m.find(m.name)
+	for i, c := range m.changes {
+		if info := there[c.Path]; info != nil && info.IsDir() != c.IsDir {
+			return m.blame(c, fs.ErrExist)
+		}
+		m.changes[i].Old, m.changes[i].New = identity(there[c.Path]), identity(coming[c.Path])
+	}
+	return err
+}
+
+// run moves in all that is staged, or undoes its work. check has the last word on the result.
+func (m *merge) run(staged string, check func(top string) error) error {
+	for _, step := range []func() error{
+		m.begin,
+		func() error { return m.rename(staged, m.new) },
+		m.moveOut,
+		m.moveIn,
+		func() error { return check(m.name) },
+		m.markDone,
+	} {
+		if err := step(); err != nil {
+			return m.fail(err)
+		}
 	}
 	return m.clear()
 }
 
-func (m *merge) moveAside(standIn string) error {
+// begin syncs the record, and the pointer by which Recover finds it.
+func (m *merge) begin() error {
 	if err := m.mkdir(m.top, 0o777); errors.Is(err, fs.ErrExist) {
 		return m.errTaken()
 	} else if err != nil {
 		return err
 	}
-	if err := cmp.Or(m.mkdir(m.work, 0o777), m.mkdir(m.replaced, 0o700)); err != nil {
-		return err
-	}
-	if err := m.offered.writeFile(m.pointer, []byte(m.to)); err != nil && !isReadOnly(err) { // the next copy to that name needs no pointer
-		return err
-	}
-	if err := m.makeStandIn(standIn); err != nil {
+	if err := cmp.Or(m.mkdir(m.work, 0o700), m.mkdir(m.old, 0o700), m.writePointer()); err != nil {
 		return err
 	}
 	var record bytes.Buffer
-	_ = gob.NewEncoder(&record).Encode(m.mergeRecord) // plain data cannot fail. JSON would alter names that are not UTF-8
-	if err := cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(m.top, ".")); err != nil {
-		return err
-	}
-	leave := m.rename
-	if m.StandIn != (folderID{}) {
-		if err := m.rename(standIn, m.aside); err != nil {
-			return err
-		}
-		leave = m.exchange
-	}
-	if err := leave(m.name, m.aside); err != nil {
-		return fmt.Errorf("%s cannot be moved there, so its files cannot be replaced together; copy to a new name: %w", m.to, err)
-	}
-	return m.syncFolders(m.work, ".")
+	_ = gob.NewEncoder(&record).Encode(m.changes) // plain data cannot fail
+	return cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(m.top, "."))
 }
 
-func (m *merge) backup(move int) string { return path.Join(m.replaced, strconv.Itoa(move)) }
-
-func (m *merge) fill(staged string) error {
-	return m.eachMove(func(n int, to string) error {
-		if m.Moves[n].Replaces {
-			if err := m.rename(to, m.backup(n)); err != nil {
-				return err
-			}
-		}
-		return m.rename(path.Join(staged, m.Moves[n].Path), to)
-	})
-}
-
-// undo takes back as much of fill as was done. It may be repeated.
-func (m *merge) undo() error {
-	return m.eachMove(func(n int, to string) error {
-		if m.Moves[n].Replaces {
-			return ifThere(m.rename(m.backup(n), to))
-		}
-		return m.removeAll(to)
-	})
-}
-
-// eachMove changes each move's name in the folder that is aside, and syncs them all.
-func (m *merge) eachMove(change func(n int, to string) error) error {
-	changed := map[string]bool{}
-	for n, move := range m.Moves {
-		to := path.Join(m.aside, move.Path)
-		if err := change(n, to); err != nil {
-			return fmt.Errorf("replace %s: %w", path.Join(m.to, move.Path), cmp.Or(errors.Unwrap(err), err))
-		}
-		changed[path.Dir(to)] = true
-	}
-	folders := slices.Sorted(maps.Keys(changed))
-	return inParallel(context.Background(), syncers, len(folders), func(_, i int) error { return ifThere(m.syncFolders(folders[i])) })
-}
-
-// putBack gives the folder its name again.
-func (m *merge) putBack() (err error) {
-	if m.StandIn != (folderID{}) {
-		return m.exchange(m.aside, m.name)
-	}
-	for range 100 { // a program may make the folder anew, to write in it
-		err = m.rename(m.aside, m.name)
-		if !errors.Is(err, fs.ErrExist) {
-			break
-		}
-		if err := m.drain(m.name, m.aside); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return err
-}
-
-// clear removes what is left once the folder has its name.
-func (m *merge) clear() error {
-	err := m.syncFolders(".", m.work)
-	if err == nil {
-		err = m.drain(m.aside, m.name)
-	}
-	if err == nil {
-		err = cmp.Or(m.removeAll(m.work), m.remove(m.top))
-	}
-	if err == nil {
-		_ = m.offered.remove(m.pointer) // one that is left does no harm
-	}
-	return err
-}
-
-// recover takes over a merge that was cut short, if there is one, and abandons it.
-func (m *merge) recover() error {
-	earlier, err := m.list(m.top)
-	if err != nil {
-		return ifThere(err)
-	}
-	for _, id := range earlier {
-		if err := m.rename(path.Join(m.top, id), m.work); err != nil {
-			return err
-		}
-		if err := m.abandon(); err != nil {
-			return err
-		}
-	}
-	return m.remove(m.top)
-}
-
-// abandon ends this claim's merge, unless another has taken it over. The folder is then as it was, unless it had been put back already.
-func (m *merge) abandon() error {
-	if work, err := m.look(m.work); work == nil {
-		_ = m.remove(m.top) // if it is empty
-		return err
-	}
-	aside, err := m.look(m.aside)
-	if aside != nil {
-		err = m.restore()
-	}
-	if err == nil {
-		err = m.clear()
-	}
-	if err != nil {
-		return fmt.Errorf("undo an unfinished copy to %s, whose files may be in %s: %w", m.to, path.Join(path.Dir(m.to), m.work), err)
-	}
-	return nil
-}
-
-func (m *merge) restore() error {
-	record, err := m.readFile(m.record)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(record)).Decode(&m.mergeRecord)
-	}
-	if err != nil {
-		return err
-	}
-	if back, err := m.isStandIn(m.aside); back || err != nil {
-		return err
-	}
-	if err := m.undo(); err != nil {
-		return err
-	}
-	standing, unknown := m.isStandIn(m.name)
-	switch other, err := m.look(m.name); {
-	case err != nil || unknown != nil:
-		return cmp.Or(err, unknown)
-	case other == nil:
-		return m.rename(m.aside, m.name)
-	case standing, m.StandIn == folderID{} && other.IsDir() && !slices.ContainsFunc(m.Moves, m.isTaken):
-		return m.putBack()
-	}
-	return m.rename(m.aside, keptName(m.name)) // what has the name may be another checkpoint, and the two must not mix
-}
-
-// isTaken reports whether a move's name may be in use, in a folder that has been made in place of the one that is aside.
-func (m *merge) isTaken(move move) bool {
-	info, err := m.look(path.Join(m.name, move.Path))
-	return info != nil || err != nil
-}
-
-// keptName is for something whose own name another program has taken meanwhile.
-func keptName(name string) string {
-	return path.Join(path.Dir(name), fmt.Sprintf("%.50s.braid-kept-%08x", path.Base(name), rand.Uint32()))
-}
-
-// Recover puts back the folders within root that a process was merging copies into when it ended.
-func Recover(ctx context.Context, root *os.Root) error {
-	offered := disk{root, new(Watch)}
-	names, failures := offered.list(".")
-	for _, name := range names {
-		if !mergingName.MatchString(name) || !strings.Contains(name, pointerSuffix) {
+func (m *merge) moveOut() error {
+	changed := map[string]bool{m.old: true}
+	for _, c := range m.changes {
+		if c.IsDir || c.Old == 0 {
 			continue
 		}
-		to, err := offered.readFile(name)
-		if err == nil && name == hidden(mergingPrefix, string(to))+pointerSuffix {
-			var c *claim
-			c, err = newClaim(ctx, offered, string(to))
-			if err == nil {
-				c.release()
-				c.close()
+		from, to := path.Join(m.name, c.Path), path.Join(m.old, c.Path)
+		if err := m.makeFolder(path.Dir(to), changed); err != nil {
+			return err
+		}
+		if err := ifThere(m.rename(from, to)); err != nil {
+			return m.blame(c, err)
+		}
+		if info, err := m.look(to); err != nil || (info != nil && info.IsDir()) {
+			return m.blame(c, cmp.Or(err, fs.ErrExist))
+		}
+		changed[path.Dir(from)] = true
+	}
+	return m.syncAll(changed)
+}
+
+// makeFolder makes a folder, and those above it up to one that has been made. MkdirAll would bring back a merge that was taken over.
+func (m *merge) makeFolder(name string, made map[string]bool) error {
+	if made[name] {
+		return nil
+	}
+	made[name] = true
+	return cmp.Or(m.makeFolder(path.Dir(name), made), m.mkdir(name, 0o700))
+}
+
+// moveIn moves a new folder whole, unless another program has made it meanwhile.
+func (m *merge) moveIn() error {
+	changed, moved := map[string]bool{}, map[string]bool{}
+	for _, c := range m.changes {
+		moved[c.Path] = moved[path.Dir(c.Path)]
+		if moved[c.Path] || (c.IsDir && c.Old != 0) {
+			continue
+		}
+		to := path.Join(m.name, c.Path)
+		err := m.renameIfFree(path.Join(m.new, c.Path), to)
+		moved[c.Path], changed[path.Dir(to)] = err == nil, true
+		if c.IsDir && errors.Is(err, fs.ErrExist) {
+			if info, _ := m.look(to); info != nil && info.IsDir() {
+				continue
 			}
 		}
-		if err == nil {
-			err = offered.remove(name)
+		if err != nil {
+			return m.blame(c, err)
 		}
-		failures = errors.Join(failures, err)
 	}
-	return failures
+	return m.syncAll(changed)
+}
+
+func (m *merge) blame(c change, err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("another program wrote %s during the copy", path.Join(m.to, c.Path))
+	}
+	return fmt.Errorf("replace %s: %w", path.Join(m.to, c.Path), cmp.Or(errors.Unwrap(err), err))
+}
+
+func (m *merge) syncAll(folders map[string]bool) error {
+	names := slices.Sorted(maps.Keys(folders))
+	return inParallel(context.Background(), syncers, len(names), func(_, i int) error { return m.syncFolders(names[i]) })
+}
+
+// markDone is the one step after which the folder is left as it is.
+func (m *merge) markDone() error { return m.rename(m.record, m.record+".done") }
+
+// clear removes what is left of a merge that has no record.
+func (m *merge) clear() error {
+	err := m.syncFolders(m.work)
+	if err == nil {
+		err = m.removeAll(m.work)
+	}
+	if isHeldOpen(err) { // a later copy removes it
+		err = m.rename(m.work, fmt.Sprintf("%s/%s-%016x", m.partial, tryPrefix, rand.Uint64()))
+	}
+	if err == nil {
+		err = m.remove(m.top)
+	}
+	if err == nil {
+		for _, pointer := range m.pointers() {
+			_ = m.offered.remove(pointer) // one that is left does no harm
+		}
+	}
+	return err
 }

@@ -1,0 +1,180 @@
+package parcel
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"syscall"
+)
+
+// fail undoes this merge, and adds to its error what could not be undone.
+func (m *merge) fail(cause error) error {
+	err := m.abandon()
+	return errors.Join(cause, err, m.warning)
+}
+
+// recover takes over a merge that was cut short, if there is one, and abandons it.
+func (m *merge) recover() error {
+	earlier, err := m.list(m.top)
+	if err != nil {
+		return ifThere(err)
+	}
+	defer func() {
+		if m.warning != nil && m.watch.Warn != nil {
+			m.watch.Warn(m.warning)
+		}
+	}()
+	for _, id := range earlier {
+		if err := m.rename(path.Join(m.top, id), m.work); err != nil {
+			return err
+		}
+		if err := m.abandon(); err != nil {
+			return err
+		}
+	}
+	return m.remove(m.top)
+}
+
+// abandon ends this claim's merge, unless another has taken it over. It undoes one that was not marked as done.
+func (m *merge) abandon() error {
+	if work, err := m.look(m.work); work == nil {
+		_ = m.remove(m.top) // if it is empty
+		return err
+	}
+	record, err := m.readFile(m.record)
+	if err == nil {
+		err = m.undo(record)
+	} else {
+		err = ifThere(err)
+	}
+	if err == nil {
+		err = m.clear()
+	}
+	if err != nil {
+		return fmt.Errorf("undo an unfinished copy to %s, whose files may be in %s: %w", m.to, path.Join(path.Dir(m.to), m.old), err)
+	}
+	return nil
+}
+
+// undo takes out all the new files, and only then puts back the old. It may be cut short and repeated.
+func (m *merge) undo(record []byte) error {
+	m.changes = nil
+	if err := gob.NewDecoder(bytes.NewReader(record)).Decode(&m.changes); err != nil {
+		return err
+	}
+	for _, step := range []func(there map[string]fs.FileInfo) error{m.withdraw, m.restore} {
+		there, err := m.find(m.name)
+		if err == nil {
+			err = step(there)
+		}
+		if err == nil {
+			err = m.syncFound(there)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return m.markDone()
+}
+
+// syncFound syncs every folder, since an earlier undo may have changed any. One that cannot be opened must not hold up the rest for good.
+func (m *merge) syncFound(there map[string]fs.FileInfo) error {
+	folders := []string{"."}
+	for within, info := range there {
+		if info.IsDir() {
+			folders = append(folders, path.Join(m.name, within))
+		}
+	}
+	return inParallel(context.Background(), syncers, len(folders), func(_, i int) error {
+		if err := m.syncFolders(folders[i]); !errors.Is(err, fs.ErrPermission) {
+			return ifThere(err)
+		}
+		return nil
+	})
+}
+
+// withdraw takes out the copy's own files that are unchanged, and its own folders that are then empty.
+func (m *merge) withdraw(there map[string]fs.FileInfo) (err error) {
+	for n, c := range slices.Backward(m.changes) {
+		own := c.New != 0 && identity(there[c.Path]) == c.New
+		if !c.IsDir {
+			err = m.withdrawFile(c, own, fmt.Sprintf("%s/withdrawn-%d", m.work, n))
+		} else if own {
+			err = m.removeIfEmpty(path.Join(m.name, c.Path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withdrawFile looks at a file again once it is out, and gives it back if another program wrote it at the last moment.
+func (m *merge) withdrawFile(c change, own bool, out string) error {
+	name := path.Join(m.name, c.Path)
+	if own {
+		if err := ifThere(m.rename(name, out)); err != nil {
+			return err
+		}
+	}
+	if info, err := m.look(out); info == nil || identity(info) == c.New {
+		return err
+	}
+	if err := m.renameIfFree(out, name); !isPlaceLost(err) {
+		return err
+	}
+	return m.keep(out, c.Path)
+}
+
+// restore puts back the old files. If others have written any of the copy's names, that could mix two checkpoints, so it keeps them apart.
+func (m *merge) restore(there map[string]fs.FileInfo) error {
+	old, err := m.find(m.old)
+	if err != nil {
+		return err
+	}
+	var files []string
+	written, same := false, map[string]bool{}
+	for _, c := range m.changes {
+		same[c.Path] = identity(there[c.Path]) == c.Old
+		if c.IsDir {
+			continue
+		}
+		written = written || (there[c.Path] != nil && !same[c.Path])
+		if c.Old != 0 && old[c.Path] != nil {
+			files, written = append(files, c.Path), written || !same[path.Dir(c.Path)]
+		}
+	}
+	if written && len(files) > 0 {
+		return m.keep(m.old, ".")
+	}
+	for _, file := range files {
+		if err := m.renameIfFree(path.Join(m.old, file), path.Join(m.name, file)); isPlaceLost(err) {
+			return m.keep(m.old, ".")
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isPlaceLost reports whether a rename failed because its name has been taken, or its folder has gone.
+func isPlaceLost(err error) bool {
+	return errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// keep gives a visible name, beside the destination, to what cannot go back to its path within that.
+func (m *merge) keep(from, within string) error {
+	kept := fmt.Sprintf("%.50s.braid-kept-%08x", m.name, rand.Uint32())
+	if err := m.rename(from, kept); err != nil {
+		return err
+	}
+	m.warning = errors.Join(m.warning, fmt.Errorf("others have written %s since a copy began to replace it, so what it held before is kept as %s",
+		path.Join(m.to, within), path.Join(path.Dir(m.to), kept)))
+	return nil
+}

@@ -28,19 +28,20 @@ var (
 // bench is a source named run, and a target that it is copied to with no network.
 type bench struct {
 	*testing.T
-	source   *Source
-	target   string
-	root     *os.Root
-	old, new filetree.Tree
-	swaps    bool // the target's file system can swap folders
+	source         *Source
+	target         string
+	root           *os.Root
+	sent, old, new filetree.Tree
+	to             string
 }
 
-func newBench(t *testing.T, sent, old filetree.Tree, swaps bool) *bench {
-	b, from := &bench{T: t, target: t.TempDir(), old: old, new: old.With(sent), swaps: swaps}, t.TempDir()
+// Without flags, renames are as on NFS.
+func newBench(t *testing.T, sent, old filetree.Tree, flags bool) *bench {
+	b, from := &bench{T: t, target: t.TempDir(), sent: sent, old: old, new: old.With(sent), to: "run"}, t.TempDir()
 	must(0, sent.Write(from))
 	must(0, old.Write(b.target))
 	b.source, b.root = must(List(t.Context(), os.DirFS(from), "run")), must(os.OpenRoot(b.target))
-	if !swaps {
+	if !flags {
 		renameat2 = func(int, string, int, string, uint) error { return unix.EINVAL }
 	}
 	t.Cleanup(func() {
@@ -52,7 +53,7 @@ func newBench(t *testing.T, sent, old filetree.Tree, swaps bool) *bench {
 
 // receive stores and verifies the copy.
 func (b *bench) receive(watch *Watch) (*Landing, error) {
-	l, err := Land(b.Context(), b.root, "run", b.source.Manifest, watch)
+	l, err := Land(b.Context(), b.root, b.to, b.source.Manifest, watch)
 	if err != nil {
 		return nil, err
 	}
@@ -96,17 +97,33 @@ func (b *bench) commit(fault func() error) error {
 	return l.Commit(b.Context())
 }
 
-// judge demands the new tree after a success, and else the old or the new. It then has a restarted receiver finish the copy.
+// isPartOf reports whether a tree has nothing but one version's files, and lacks none that the copy leaves alone.
+func (b *bench) isPartOf(got, version filetree.Tree) bool {
+	for name, n := range b.old {
+		if _, named := b.sent[name]; (!named || n.Mode.IsDir()) && got[name] != n {
+			return false
+		}
+	}
+	for name, n := range got {
+		if version[name] != n {
+			return false
+		}
+	}
+	return true
+}
+
+// judge demands the new tree after a success, and else the old or the new, which may lack files only until recovery.
+// It then has a restarted receiver finish the copy.
 func (b *bench) judge(outcome error) {
 	b.Helper()
-	whole := func(when string, mayBeAside bool) {
+	whole := func(when string, mayLack bool) {
 		b.Helper()
 		got := must(filetree.Read(b.target))
-		if !maps.Equal(got, b.new) && (outcome == nil || !(maps.Equal(got, b.old) || (mayBeAside && len(got) == 0))) {
+		if !maps.Equal(got, b.new) && (outcome == nil || !(maps.Equal(got, b.old) || (mayLack && (b.isPartOf(got, b.old) || b.isPartOf(got, b.new))))) {
 			b.Fatalf("%s, with the outcome %v: %q", when, outcome, got.Differences(b.new))
 		}
 	}
-	whole("at first", !b.swaps)
+	whole("at first", len(must(filepath.Glob(b.target+"/.braid-merging-*/*/record"))) > 0)
 	must(0, Recover(b.Context(), b.root))
 	whole("after a restart", false)
 	outcome = b.copy(nil)
@@ -138,9 +155,9 @@ func TestDrawnLandingsLeaveTheOldTreeOrTheNew(t *testing.T) {
 				if r.IntN(4) > 0 {
 					old = filetree.Draw(r, "run", isFolder)
 				}
-				swaps, operations := r.IntN(2) == 0, new(atomic.Int64)
-				must(0, newBench(t, sent, old, swaps).copy(failing(operations, 0, 0, nil)))
-				b, at := newBench(t, sent, old, swaps), 1+r.IntN(int(operations.Load()))
+				flags, operations := r.IntN(2) == 0, new(atomic.Int64)
+				must(0, newBench(t, sent, old, flags).copy(failing(operations, 0, 0, nil)))
+				b, at := newBench(t, sent, old, flags), 1+r.IntN(int(operations.Load()))
 				switch count := new(atomic.Int64); r.IntN(4) {
 				case 0:
 					must(0, b.copy(failing(count, at, 20, unix.EMFILE)))
@@ -169,12 +186,12 @@ func checkpoint(text string, names ...string) filetree.Tree {
 
 // atEveryPoint tries a merge again and again, with the number of each of its operations in turn. try counts those.
 func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int)) {
-	for _, swaps := range []bool{true, false} {
+	for _, flags := range []bool{true, false} {
 		for at, more := 1, true; more && !t.Failed(); at++ {
 			more = false
-			t.Run(fmt.Sprint(swaps, at), func(t *testing.T) {
+			t.Run(fmt.Sprint(flags, at), func(t *testing.T) {
 				count := new(atomic.Int64)
-				try(newBench(t, checkpoint("new", "a", "sub/b", "c"), checkpoint("old", "a", "sub/b", "log"), swaps), count, at)
+				try(newBench(t, checkpoint("new", "a", "sub/b", "c"), checkpoint("old", "a", "sub/b", "log"), flags), count, at)
 				more = int(count.Load()) >= at
 			})
 		}
@@ -217,7 +234,9 @@ func TestAFolderThatIsMadeAnewAfterAKillIsLeftAlone(t *testing.T) {
 		anew := checkpoint("anew", "a", "c")
 		must(0, os.RemoveAll(b.target+"/run"))
 		must(0, anew.Write(b.target))
-		must(0, Recover(b.Context(), b.root))
+		if err := Recover(b.Context(), b.root); err != nil && !strings.Contains(err.Error(), "is kept as run.braid-kept-") {
+			b.Error(err)
+		}
 		got := must(filetree.Read(b.target))
 		maps.DeleteFunc(got, func(name string, _ filetree.Node) bool { return strings.HasPrefix(name, "run.braid-kept-") })
 		if wrong := got.Differences(anew); wrong != nil {
@@ -264,7 +283,7 @@ func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *tes
 func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
 		backups := func() int {
-			return len(must(filepath.Glob(b.target + "/.braid-merging-*/*/replaced/*")))
+			return len(must(filepath.Glob(b.target + "/.braid-merging-*/*/old/a")))
 		}
 		outcome := b.commit(func() error {
 			if int(count.Add(1)) == at {

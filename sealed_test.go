@@ -177,3 +177,27 @@ func TestOneOfTwoGoesOnOnceTheOtherHasLeftTheClusterFile(t *testing.T) {
 		s.goOn(pupils[0])
 	})
 }
+
+func TestASiteThatTooFewRelaysCanSeatStopsNoStep(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		for site := mesh.Site(1); site < 3; site++ { // these have one each
+			s.eachRelay(site, []int{1}, func(r *stagedRelay) { r.desk, s.relays[site] = nil, s.relays[site][:1] })
+		}
+		cfg := elasticAt("abc", 1)
+		pupils := s.trainAll(cfg)
+		pupils[2].kill()
+		s.stopRelays(2)
+		s.goOn(pupils[:2]...)
+		pupils[1].joined().Close()
+		pupils[1].kill()
+		s.goOn(pupils[0])
+		start := s.stopRelays(0, 1)
+		time.Sleep(10 * time.Second)
+		returning := s.train(1, 0, cfg)
+		time.Sleep(10 * time.Second)
+		s.goOn(pupils[0])
+		start()
+		s.until("it has a seat", func() bool { return len(returning.joined().Members()) == 2 }, pupils[0], returning)
+	})
+}

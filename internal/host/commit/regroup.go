@@ -18,7 +18,7 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 		v.move(a.now, d.memberNews(a))
 	}
 	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
-	d.site.prepared = v.proposer.Promised()
+	d.site.prepared = v.maySeal()
 	if g.imminent && a.audible&a.where(func(m attendee) bool { return m.prepared }) != 0 { // its seal then goes with its accusation
 		v.sealed, v.sealing = true, true
 	}

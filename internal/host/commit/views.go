@@ -246,9 +246,14 @@ func (v *views) pursue(now time.Time, w wish, turn int) {
 		return
 	}
 	v.proposer.Pursue(now, v.present, turn)
-	if w == change && v.proposer.Promised() {
+	if w == change && v.maySeal() {
 		v.sealed, v.sealing = true, true
 	}
+}
+
+// maySeal reports whether nothing is known to keep this host from having a successor chosen. A seal stops every step until then.
+func (v *views) maySeal() bool {
+	return v.proposer.Promised() && !v.keeper.SuccessorWait(v.present).Exists()
 }
 
 // propose is succession.Proposer.Propose, once later founders would be sure to hear of the choice.

@@ -25,7 +25,7 @@ from typing import Any, Callable, Iterable, Iterator, NamedTuple, Sequence
 import numpy as np
 
 from .._connection import Connection, once_started
-from .._mail import Mailbox
+from .._mail import Delivery, Mailbox
 from .._threads import in_background
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
@@ -36,6 +36,7 @@ _QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after long
 _POLL = 0.02  # seconds between looks at a store, which cannot say when a key has changed
 _ROUND = 0.5  # seconds between looks at whether every launch still lives, while a job is being joined
 _LAST_JOIN = 2.0  # seconds for a join to end here, if a rank has gone straight after its own
+_GREETINGS = -2  # in place of a group's number. Nothing receives them
 _DIED = "a launch has ended since the sites met, and before all had joined: launch every site again"
 _names: Counter[str] = Counter()
 
@@ -66,7 +67,14 @@ def _unpack(data: bytes) -> list[Card]:
     return [Card(*card) for card in json.loads(zlib.decompress(data))]
 
 
-def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
+def _unpack_from(site: str, data: bytes) -> list[Card]:
+    try:
+        return _unpack(data)
+    except (zlib.error, ValueError, TypeError) as error:
+        raise BraidError(f"{site} has another release of the braid package: install the same one at every site") from error
+
+
+def _stay_until_all_have_joined(meeting: Job, joining: Future[Job], greet: Callable[[], list[Delivery]]) -> None:
     """A join waits for a rank that has never come, whatever has become of it. The meeting's job knows of a first rank's death."""
     with meeting:
         while True:
@@ -78,7 +86,14 @@ def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
             except BraidError as error:
                 if joining.done():  # the world's job will tell
                     return
-                raise JobLostError(f"{_DIED} ({error})") from error
+                if not (isinstance(error, AgentError) or (isinstance(error, AbortedError) and error.cause == "restarted")):
+                    raise JobLostError(f"{_DIED} ({error})") from error
+                break
+    # To that job, an agent's restart looks like a new launch. Only the launches that met can take a message.
+    greetings = greet()
+    while not wait([joining], _ROUND).done:
+        if errors := [greeting.error for greeting in greetings if greeting.error]:
+            raise JobLostError(f"{_DIED} ({errors[0]})") from errors[0]
 
 
 class Run:
@@ -89,7 +104,7 @@ class Run:
             otherwise, it has the lowest of this launch's numbers: which host has rank 0 may be torchrun's choice.
     """
 
-    def __init__(self, own_hosts: Sequence[int]) -> None:
+    def __init__(self, own_hosts: Sequence[int], elastic: bool = False) -> None:
         connection = Connection(None)
         connection.close()
         self.name = os.environ.get("BRAID_JOB") or "torch"
@@ -97,9 +112,10 @@ class Run:
         hosts = dict(entry.strip().partition("/")[::2] for entry in listed.split(",") if entry.strip())
         if not all(host.isdecimal() for host in hosts.values() if host):
             raise BraidError(f"BRAID_SITES is {listed}: write a host's number after a slash, as in paris/4")
-        if connection.site not in hosts or hosts.keys() - connection.sites:
+        unknown = sorted(hosts.keys() - connection.sites)  # the agent knows whether an elastic job can do without them
+        if connection.site not in hosts or (unknown and not elastic):
             raise BraidError(f"BRAID_SITES is {listed}: list {connection.site}, and only sites of {connection.sites}")
-        self.first_hosts = {site: int(hosts[site] or min(own_hosts)) for site in connection.sites if site in hosts}
+        self.first_hosts = {site: int(hosts[site] or min(own_hosts)) for site in connection.sites + unknown if site in hosts}
         self.first_host = self.first_hosts[connection.site]
 
     def join(self, name: str, remark: str = "", **options: Any) -> Job:
@@ -122,10 +138,12 @@ class Run:
             while True:
                 try:
                     with job.step() as step:
-                        sizes = step.all_gather(np.array(own.size)).wait()
+                        # Only bytes, which every release of the package sends alike.
+                        sizes = step.all_gather(np.array([own.size], np.int64).view(np.uint8)).wait().view(np.int64)[:, 0]
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
+                    by_site = [_unpack_from(site, row[:size].tobytes()) for site, row, size in zip(job.sites, rows, sizes)]
                     stack.pop_all()
-                    return [card for row, size in zip(rows, sizes) for card in _unpack(row[:size].tobytes())], job
+                    return [card for its_cards in by_site for card in its_cards], job
                 except AbortedError:  # a site was launched again meanwhile
                     if time.monotonic() > deadline:
                         raise
@@ -207,7 +225,7 @@ class Layout:
                     raise JobLostError(store.get(f"{key}/lost").decode())
             try:
                 if meets:
-                    _stay_until_all_have_joined(meeting, joining)
+                    _stay_until_all_have_joined(meeting, joining, world._greet_other_sites)
             except JobLostError as lost:
                 store.set(f"{key}/lost", str(lost))
                 raise
@@ -217,6 +235,10 @@ class Layout:
         world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox, len(cards) > len(self.cards))
         world._watch = watch
         return world
+
+    def _greet_other_sites(self) -> list[Delivery]:
+        peers = [ranks[0] for ranks in self.by_site.values() if ranks is not self.neighbours]
+        return [self.mailbox.send(_GREETINGS, self.rank, peer, self.cards[peer].address, 0, np.empty(0, np.uint8)) for peer in peers]
 
     def part(self, ranks: Sequence[int], job: Job) -> Layout:
         """A new group of some of these ranks, this one among them. It borrows the mailbox, and hears of a death from this group's job."""

@@ -13,3 +13,5 @@
 **Cost.** A second shard of gradients during a pass that adds to reduced ones.
 
 **Test.** `test_a_penalty_on_sharded_weights_keeps_its_gradient`, `test_drawn_models.py`, and `test_penalties` on a GPU.
+
+**Broken and mended.** An independent attempt to break the fix used `mean()` and `w @ w.T`, whose gradients autograd shards in other ways. Adding the local shards raised, or broadcast in silence. Such a gradient is now sharded as the sum first. It also read that outside a backward pass, on a GPU, nothing waited for the addition, so its stream is drained.

@@ -32,6 +32,19 @@ def test_a_penalty_on_sharded_weights_keeps_its_gradient(lab, tmp_path, kind, ho
     check_like_gloo(lab, tmp_path, penalized, TWO_BY_TWO, kind=kind, holds=holds)
 
 
+def sharded_otherwise():
+    model, gradients = wrap(network(), "hsdp"), []
+    for penalty in lambda weight: weight.mean().square(), lambda weight: (weight @ weight.T).square().sum():
+        model.zero_grad()
+        (penalty(model[2].weight).full_tensor() + model(batch(0)).square().mean()).backward()
+        gradients += shards([model[2].weight.grad])
+    return gradients
+
+
+def test_a_penaltys_gradient_need_not_be_sharded_as_its_weight_is(lab, tmp_path):
+    check_like_gloo(lab, tmp_path, sharded_otherwise, TWO_BY_TWO)
+
+
 def aborted_by_hand():
     model = wrap(network(), "hsdp")
     model(batch(0)).sum().backward()

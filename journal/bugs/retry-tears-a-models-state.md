@@ -14,3 +14,5 @@ Drawn scripts then showed that a model sharded across sites was found only at it
 **Cost.** Each named iteration reads the frozen weights and copies the attributes. State outside the model is still unseen.
 
 **Test.** `test_model_state.py` and `test_drawn_models.py`.
+
+**Broken and mended.** An independent attempt to break the fix found that it had lost sight of a TorchScript module's buffers, and missed a module in a plain list and a helper's tensor. The first two are put back, and the last refused. It also measured 1.4 s an iteration for a dict of a million entries. Tables of scalars are no longer walked in Python, but are still copied.

@@ -26,7 +26,9 @@ class Stateful(torch.nn.Module):
         self.register_buffer("none", None)
         self.register_buffer("empty", torch.empty(0))
         self.length, self.history, self.plain, self.array = 1, {"calls": []}, torch.ones(1), np.ones(1)
-        self.helper = types.SimpleNamespace(calls=0)
+        self.helper = types.SimpleNamespace(calls=0, total=torch.zeros(1))
+        self.listed = [torch.nn.BatchNorm1d(1, affine=False)]
+        self.scripted = torch.jit.script(torch.nn.BatchNorm1d(1, affine=False)) if change == "runs_other_modules" else None
 
     def forward(self, x):
         return getattr(self, self.change)() * self.layers(x).square().mean()
@@ -54,6 +56,14 @@ class Stateful(torch.nn.Module):
         self.history["calls"].append(None)
         self.array += 1
         return (self.length + len(self.history["calls"]) + self.plain.add_(1).sum() + self.array.sum()) / 10
+
+    def runs_other_modules(self):
+        for norm in *self.listed, self.scripted:
+            norm(torch.ones(2, 1))
+        return (self.listed[0].running_mean + self.scripted.running_mean).sum()
+
+    def writes_another_objects_tensor(self):
+        return self.helper.total.add_(1).sum()
 
     def moves_frozen_weights(self):
         self.teacher.weight.data.add_(1)
@@ -85,7 +95,8 @@ def train(kind, change, fails_in):
 
 
 def all_that_can_be_put_back(kind):
-    torch.testing.assert_close(*({change: train(kind, change, fails_in) for change in RESTORABLE} for fails_in in ([0, 2], [])))
+    changes = *RESTORABLE, "runs_other_modules"
+    torch.testing.assert_close(*({change: train(kind, change, fails_in) for change in changes} for fails_in in ([0, 2], [])))
 
 
 @pytest.mark.parametrize("kind", ["ddp", "hsdp"])
@@ -96,7 +107,12 @@ def test_buffers_and_attributes_are_put_back(lab, tmp_path, kind):
 @pytest.mark.parametrize("kind", ["ddp", "hsdp"])
 @pytest.mark.parametrize(
     "change, words",
-    [("moves_frozen_weights", "even frozen"), ("counts_in_another_object", "SimpleNamespace.calls"), ("adds_a_hook", "hooks")],
+    [
+        ("moves_frozen_weights", "even frozen"),
+        ("counts_in_another_object", "SimpleNamespace.calls"),
+        ("writes_another_objects_tensor", "SimpleNamespace.total"),
+        ("adds_a_hook", "hooks"),
+    ],
 )
 def test_what_cannot_be_put_back_is_refused(lab, tmp_path, kind, change, words):
     assert failed(run(lab, tmp_path, train, kind=kind, change=change, fails_in=[1]), "JobLostError", words)

@@ -14,6 +14,15 @@ def own_state(module: torch.nn.Module) -> list[Any]:
     return [value for name, value in vars(module).items() if name not in _PYTORCHS]
 
 
+def scripted_state(module: Any) -> dict[str, Any]:
+    """The buffers and attributes that TorchScript keeps for it, in C++."""
+    if not isinstance(module, torch.jit.ScriptModule):
+        return {}
+    kind = getattr(module, "_concrete_type", None)
+    names = [name for name, (_, is_parameter) in (kind.get_attributes() if kind else {}).items() if not is_parameter]
+    return {name: getattr(module, name) for name in names} | dict(module.named_buffers(recurse=False))
+
+
 def outline(module: torch.nn.Module) -> object:
     """It compares equal for as long as the module has the same children, as many hooks, and parameters of the same names."""
     hooks = module._forward_pre_hooks, module._forward_hooks, module._backward_pre_hooks, module._backward_hooks

@@ -8,6 +8,7 @@ compared, so that the retry can be refused: a module's hooks, children and param
 from __future__ import annotations
 
 import functools
+import itertools
 from collections import deque
 from collections.abc import Callable, Iterable
 from types import ModuleType
@@ -15,8 +16,10 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.nn.parallel import DistributedDataParallel
 
 from .._compat import modules as _modules
+from .._compat.autograd import own_version_of
 from .._compat.tensors import is_plain
 from .._data._staging import is_freed, local
 
@@ -32,12 +35,10 @@ class Contents:
     @torch.no_grad()
     def __init__(self, modules: Iterable[torch.nn.Module] = ()) -> None:
         self._undos: list[Callable[[], None]] = []
-        self._outlines = {module: _modules.outline(module) for module in modules}
+        self._outlines: dict[torch.nn.Module, object] = {}
         self._objects: list[tuple[object, dict[str, Any]]] = []
-        todo: list[Any] = []
-        for module in self._outlines:
-            self._save_container(vars(module))
-            todo += _modules.own_state(module)
+        self._versions: list[tuple[str, Tensor, int]] = []  # of tensors that are not copied
+        todo = [value for module in modules for value in self._save_module(module)]
         seen: set[int] = set()
         while todo:
             value = todo.pop()
@@ -55,12 +56,25 @@ class Contents:
             for name in before.keys() | now.keys():
                 if not _is_same(before.get(name), now.get(name)):
                     return f"{type(owner).__name__}.{name}"
-        return ""
+        return next((name for name, tensor, version in self._versions if own_version_of(tensor) != version), "")
 
     @torch.no_grad()
     def put_back(self) -> None:
         for undo in self._undos:
             undo()
+
+    def _save_module(self, module: torch.nn.Module) -> list[Any]:
+        """Returns what it holds."""
+        self._outlines[module] = _modules.outline(module)
+        self._save_container(vars(module))
+        scripted = _modules.scripted_state(module)
+        self._undos += [functools.partial(setattr, module, *pair) for pair in scripted.items()]
+        return [*_modules.own_state(module), *scripted.values()]
+
+    def _note_versions(self, owner: object, named: Iterable[tuple[str, Any]]) -> None:
+        for name, value in named:
+            if isinstance(value, Tensor) and not (torch.nn.parameter.is_lazy(value) or value.is_inference()):
+                self._versions.append((f"{type(owner).__name__}.{name}", value, own_version_of(value)))
 
     def _save(self, value: Any) -> Iterable[Any]:
         """Returns what it holds."""
@@ -73,17 +87,30 @@ class Contents:
         elif isinstance(value, tuple):
             return value
         elif isinstance(value, (dict, list, set, deque)):
-            items = list(value.values() if isinstance(value, dict) else value)
+            items = _unless_constant(list(value.values() if isinstance(value, dict) else value))
             if not any(isinstance(item, torch.nn.Parameter) for item in items):  # FSDP2 swaps those, as in an RNN's list
                 self._save_container(value)
             return items
-        elif hasattr(value, "__dict__") and not isinstance(value, (type, ModuleType, torch.nn.Module)):
+        elif isinstance(value, torch.nn.Module):  # it may be no child, as in a plain list
+            new = [each for each in value.modules() if not (each in self._outlines or isinstance(each, DistributedDataParallel))]
+            for module in new:
+                self._note_versions(module, module.named_parameters(recurse=False))
+            return [held for module in new for held in self._save_module(module)]
+        elif hasattr(value, "__dict__") and not isinstance(value, (type, ModuleType)):
             if not type(value).__module__.startswith(_MACHINERY):
                 self._objects.append((value, dict(vars(value))))
+                self._note_versions(value, vars(value).items())
         return ()
 
     def _save_container(self, container: Any) -> None:
         self._undos.append(functools.partial(_refill, container, _items(container)))
+
+
+def _unless_constant(items: list[Any]) -> list[Any]:
+    """Nothing, if they are scalars or tuples of those. That is found without a loop in Python, since a vocabulary has many."""
+    while (kinds := set(map(type, items))) == {tuple}:
+        items = list(itertools.chain.from_iterable(items))
+    return [] if kinds.issubset((*_SCALARS, bool)) else items
 
 
 def _items(container: Any) -> list[Any]:

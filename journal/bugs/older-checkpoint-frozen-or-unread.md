@@ -12,6 +12,6 @@
 
 **Open.** A checkpoint that yet another reader gives, and that is copied in by hand under a seed for each site, is the same to Braid as a random start. `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail.
 
-**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each loads random values that it has computed. The error gives the two lines that allow it.
+**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. The error gives the two lines that allow it.
 
 **Test.** `start_ranks.py`, and `copies_by_hand_are_compared_with_that_of_rank_0`.

@@ -149,6 +149,15 @@ for number, way in enumerate([*map(loading, [*OTHER_READERS, unseen]), *map(by_h
     for who, age in (RIGHT | WRONG).items():
         assert is_refused(start(SITE, way, age)) == (who in WRONG), (number, who)
 
+# Neither a mask of ones, nor values that differ within a site, are a checkpoint.
+model = start(RANK, WAYS["dcp"], RIGHT["rank 0"])
+np.save(FOLDER / f"mask-{RANK}.npy", np.ones(8, np.float32))
+np.load(FOLDER / f"mask-{RANK}.npy")
+assert not is_refused(model)
+model = start(RANK, None, None)
+model.load_state_dict({name: value / 3 for name, value in model.state_dict().items()})
+assert is_refused(model) == (os.environ["SITE_SIZE"] == "1")
+
 # A script may seed again once it has made its model.
 for before, after in itertools.product(SEEDS.values(), repeat=2):
     model = start(before, None, None)

@@ -69,11 +69,11 @@ def _safetensors_in(storage: torch.UntypedStorage, filename: str, *args: Any, **
 
 
 def follow_state_dicts(
-    given: Callable[[Any], None], is_foreign: Callable[[Any], bool], loaded: Callable[[torch.nn.Module, str, Any, bool], None]
+    given: Callable[[Any], None], origin_of: Callable[[Any], Any], loaded: Callable[[torch.nn.Module, str, Any, Any], None]
 ) -> None:
     """Call ``loaded`` with the module, name and parameter of all that load_state_dict() or dcp.load() writes.
 
-    Its last argument is what ``is_foreign`` said of the source beforehand. ``given`` has each module of a state_dict().
+    Its last argument is what ``origin_of`` said of the source beforehand, or None for DCP. ``given`` has each module of a state_dict().
     None of them has a hook that is global. DCP writes into what state_dict() gave.
     """
     save, load = torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict
@@ -90,7 +90,7 @@ def follow_state_dicts(
             result = read(*args, **kwargs)
             for slot, version in before:
                 if slot[2]._version != version:
-                    loaded(*slot, True)
+                    loaded(*slot, None)
             return result
 
         loader._load_state_dict = reading
@@ -109,10 +109,10 @@ def follow_state_dicts(
     def loading(module: Any, state_dict: Any, prefix: str, *args: Any, **kwargs: Any) -> None:
         own = {} if torch.compiler.is_compiling() else module._parameters  # a module may override named_parameters()
         sources = {name: state_dict[prefix + name] for name in own if prefix + name in state_dict}
-        foreign = {name: is_foreign(source) for name, source in sources.items() if not _is_itself(source, own[name])}
+        origins = {name: origin_of(source) for name, source in sources.items() if not _is_itself(source, own[name])}
         load(module, state_dict, prefix, *args, **kwargs)
-        for name in foreign:
-            loaded(module, name, own[name], foreign[name])
+        for name in origins:
+            loaded(module, name, own[name], origins[name])
 
     torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict = saving, loading
 

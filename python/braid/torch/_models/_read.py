@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import enum
 import functools
 import itertools
 import weakref
@@ -97,17 +98,24 @@ def note_own(module: torch.nn.Module) -> None:
     _own_storages.update(each.untyped_storage() for each in own_parameters(module) if has_values(each))
 
 
-def is_foreign(source: Any) -> bool:
-    """Whether what is about to be loaded may be a checkpoint, from any reader: it is no copy of a model of this process."""
+class Origin(enum.Enum):
+    FILE = enum.auto()
+    OWN = enum.auto()  # a model of this process
+    UNKNOWN = enum.auto()  # some other reader, or the script's own computation
+
+
+def origin_of(source: Any) -> Origin:
+    """Of what is about to be loaded."""
     if not has_values(source):
-        return False
-    if source.untyped_storage() in _storages or sample_of(source):
-        return True
-    if isinstance(source, torch.nn.Parameter) or source.untyped_storage() in _own_storages:
-        return False
+        return Origin.OWN
+    storage = source.untyped_storage()
+    if storage in _storages or sample_of(source) or (not storage.resizable() and _is_mapped(storage.data_ptr())):
+        return Origin.FILE
+    if isinstance(source, torch.nn.Parameter) or storage in _own_storages:
+        return Origin.OWN
     (sample,) = _pick(source, [torch.float32])
     own = (each for module in list(modules) for each in own_parameters(module) if has_values(each))
-    return not any(each.shape == source.shape and sample in _pick(each, _CASTS) for each in own)
+    return Origin.OWN if any(each.shape == source.shape and sample in _pick(each, _CASTS) for each in own) else Origin.UNKNOWN
 
 
 def _is_mapped(address: int) -> bool:

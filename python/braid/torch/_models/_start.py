@@ -52,6 +52,7 @@ class _Held(NamedTuple):
 
 _NOTHING = _Held(0, {0}, {0}, {0}, {0})
 _loads = WeakIdKeyDictionary()  # by module and name, a parameter after the last load that changed it, and after the last
+_of_unknown_origin = WeakIdKeyDictionary()  # by parameter, a digest of its last load if that was, or zero
 _by_value: dict[int, tuple[_Held, _Held]] = {}  # the same, of what came from files, for copies of the module
 _generators: dict[int, int] = {}  # by seed, a digest of the state as the last parameter was made
 
@@ -60,7 +61,7 @@ _generators: dict[int, int] = {}  # by seed, a digest of the state as the last p
 def follow_loads() -> None:
     torch.nn.modules.module.register_module_parameter_registration_hook(_note_new_parameter)
     _compat.state_dicts.after_each_read(_read.note)
-    _compat.state_dicts.follow_state_dicts(_read.note_own, _read.is_foreign, _note_load)
+    _compat.state_dicts.follow_state_dicts(_read.note_own, _read.origin_of, _note_load)
 
 
 def _note_new_parameter(module: torch.nn.Module, *unused: object) -> None:
@@ -70,11 +71,13 @@ def _note_new_parameter(module: torch.nn.Module, *unused: object) -> None:
             _generators[torch.initial_seed()] = zlib.crc32(torch.get_rng_state().numpy().data)
 
 
-def _note_load(module: torch.nn.Module, name: str, parameter: Tensor, is_foreign: bool) -> None:
-    if is_foreign:
+def _note_load(module: torch.nn.Module, name: str, parameter: Tensor, origin: _read.Origin | None) -> None:
+    if origin in (None, _read.Origin.FILE):
         _read.note_values(parameter)
     changed, last = _loads.setdefault(module, {}).get(name, [_NOTHING] * 2)
     now = _look_at(parameter, last, is_load=True)
+    if _read.has_values(parameter):
+        _of_unknown_origin[parameter] = min(now.values) if origin is _read.Origin.UNKNOWN else 0
     _loads[module][name] = changed if now.values == last.values else now, now
     if min(now.samples) and (min(now.values) & 1 or parameter.flatten()[0] not in (0, 1)):  # unlike a new layer's
         _by_value[min(now.values)] = _loads[module][name]
@@ -135,14 +138,20 @@ class Start:
         self._compare_loads(group, parameters, list(sizes))
 
     def _compare_loads(self, group: Any, parameters: Sequence[tuple[str, Tensor]], sites: list[str]) -> None:
-        """The last values that each rank has loaded, however often it has. A rank that has loaded none does not count."""
+        """The last values that each rank has loaded, however often it has. A rank that has loaded none does not count.
+
+        Values of unknown origin pass for random ones only if they differ within a site, whose ranks would share a checkpoint.
+        """
         own = []
         for _, parameter in parameters:
             loaded, now = self._held.get(id(parameter), [_NOTHING] * 2)
-            sample = min(now.samples) or min(loaded.samples)
-            own.append(_Held(1, now.values, {sample}, {0}, {0}) if sample else _NOTHING)
-        for (name, _), (_, *columns) in zip(parameters, _swap(group, own, sites.index(group.sync.job.site))):
-            rows = {site: held for site, held in zip(sites, columns) if held.writes}
+            read = min(now.samples) * (min(now.values) & 1) or min(loaded.samples) * (loaded.writes >= _LOAD)  # ones match any mask
+            for sample in read, _of_unknown_origin.get(parameter, 0):
+                own.append(_Held(1, now.values, {sample}, {0}, {0}) if sample else _NOTHING)
+        for number, (_, *columns) in enumerate(_swap(group, own, sites.index(group.sync.job.site))):
+            name, rows = parameters[number // 2][0], {site: held for site, held in zip(sites, columns) if held.writes}
+            if number % 2 and any(len(held.samples) > 1 for held in rows.values()):
+                continue
             samples, values = ({n for held in rows.values() for n in getattr(held, kind)} for kind in ("samples", "values"))
             if len(samples) > 1 and len(values) > 1:
                 usual = {max(next(iter(rows.values())).samples)}

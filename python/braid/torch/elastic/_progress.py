@@ -44,9 +44,12 @@ class Progress:
         self._model, self._schedule = model, schedule
         self._seconds: deque[float] = deque(maxlen=interval)
         self._has_jumped = False
+        self._unknown: list[LRScheduler] = []  # the script's own, that have not stepped since a jump
         self._saved: dict[int, tuple[dict[str, Any], list[dict[str, Any]]]] = {}  # the schedule and its rates, by iteration
         if schedule is not None and getattr(schedule, "last_epoch", None) == 0:  # and not loaded from a checkpoint already
             self.save_schedule()
+            for saved, rate in zip(self._saved[0][1], schedule.get_last_lr()):  # its optimizer may have been
+                saved["lr"] = copy.deepcopy(rate)
 
     def save_schedule(self) -> None:
         """Keep it as it is now, since a scheduler cannot step backwards."""
@@ -56,7 +59,7 @@ class Progress:
 
     def train_to(self, end: int) -> Iterator[int]:
         while self.next < end:
-            unknown = _schedulers_of(self._model) if self._has_jumped and self._schedule is None else []
+            unknown = _schedulers_of(self._model) if self._has_jumped and self._schedule is None else self._unknown
             steps, began = [each.last_epoch for each in unknown], time.monotonic()
             self.next, self.has_trained, self._has_jumped = self.next + 1, True, False
             yield self.next - 1
@@ -64,6 +67,7 @@ class Progress:
             self.pace = sum(self._seconds) / len(self._seconds)
             for scheduler, before in zip(unknown, steps):
                 self._refuse_if_left_behind(scheduler, before)
+            self._unknown = [each for each, before in zip(unknown, steps) if each.last_epoch == before]
 
     def jump_to(self, iteration: int) -> None:
         self._has_jumped |= iteration != self.next

@@ -145,7 +145,7 @@ class Start:
         own = []
         for _, parameter in parameters:
             loaded, now = self._held.get(id(parameter), [_NOTHING] * 2)
-            read = min(now.samples) * (min(now.values) & 1) or min(loaded.samples) * (loaded.writes >= _LOAD)  # ones match any mask
+            read = min(now.samples) * (min(now.values) & 1) or min(loaded.samples) * (loaded.writes >= _LOAD)  # ones match a mask
             for sample in read, _of_unknown_origin.get(parameter, 0):
                 own.append(_Held(1, now.values, {sample}, {0}, {0}) if sample else _NOTHING)
         for number, (_, *columns) in enumerate(_swap(group, own, sites.index(group.sync.job.site))):

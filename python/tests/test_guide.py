@@ -92,7 +92,7 @@ def test_the_readme_trains_one_model_and_so_does_its_elastic_form(triangle):
             if commands.startswith("EAST="):
                 commands = " ".join(f"{site.upper()}={shell.address}" for site, shell in shells.items()) + "\n"
             if "train.py" in commands:
-                fixed, elastic = (train(commands, text) for text in scripts)
+                fixed, elastic = train(commands, scripts[0]), train(f"export BRAID_JOB=guide\n{commands}", scripts[1])
             else:
                 each(lambda site: shells[site].run(commands), machines)
     assert [rank for rank, _ in fixed] == ["0 of 3", "1 of 3", "2 of 3"] and len(elastic) == 3

@@ -146,7 +146,8 @@ class Start:
         for _, parameter in parameters:
             loaded, now = self._held.get(id(parameter), [_NOTHING] * 2)
             read = min(now.samples) * (min(now.values) & 1) or min(loaded.samples) * (loaded.writes >= _LOAD)  # ones match a mask
-            for sample in read, _of_unknown_origin.get(parameter, 0):
+            lacks_it = group.rank() == 0 and loaded.writes < _READ  # and would overwrite what the others have loaded
+            for sample in read, _of_unknown_origin.get(parameter, min(now.values) * lacks_it):
                 own.append(_Held(1, now.values, {sample}, {0}, {0}) if sample else _NOTHING)
         for number, (_, *columns) in enumerate(_swap(group, own, sites.index(group.sync.job.site))):
             name, rows = parameters[number // 2][0], {site: held for site, held in zip(sites, columns) if held.writes}

@@ -371,8 +371,8 @@ def numbered(rank):
     """Every site of a lab has hosts. So West is taken from the agent's list of those that do, as if it only relayed."""
     greet = Connection.__init__
 
-    def without_west(connection, path):
-        greet(connection, path)
+    def without_west(connection, *arguments):
+        greet(connection, *arguments)
         connection.sites.remove("west")
 
     Connection.__init__ = without_west

@@ -7,6 +7,7 @@ import torch.distributed._functional_collectives as functional
 from worlds import TWO_BY_TWO, check_like_gloo, results
 
 import braid.torch
+from braid.torch._data._fold import fold
 
 
 def total(tensor):
@@ -59,6 +60,10 @@ def freed():
 
 def test_an_abort_passes_over_an_output_that_has_been_freed(lab, tmp_path):
     results(lab, tmp_path, freed)
+
+
+def test_a_sites_product_is_rounded_once():
+    assert fold(torch.tensor([300, 300, 0], dtype=torch.float16), "product") == 0
 
 
 def cancelling():

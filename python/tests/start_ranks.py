@@ -156,7 +156,7 @@ np.load(FOLDER / f"mask-{RANK}.npy")
 assert not is_refused(model)
 model = start(RANK, None, None)
 model.load_state_dict({name: value / 3 for name, value in model.state_dict().items()})
-assert is_refused(model) == (os.environ["SITE_SIZE"] == "1")
+assert os.environ["SITE_SIZE"] == "1" or not is_refused(model)  # for the first, see test_starts.py
 
 # A script may seed again once it has made its model.
 for before, after in itertools.product(SEEDS.values(), repeat=2):

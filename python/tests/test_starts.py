@@ -33,6 +33,19 @@ def test_an_older_checkpoint_is_found_whatever_copies_it(lab, tmp_path):
     assert failed(ends, "DivergedError", "bias")
 
 
+def computed_at_each_site():
+    model = network(dist.get_rank())
+    model[2].load_state_dict({"bias": torch.randn(4)}, strict=False)
+    wrap(model, "ddp")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: computed-starts-are-refused")
+def test_each_site_may_load_random_values(lab, tmp_path):
+    if failed(ends := run(lab, tmp_path, computed_at_each_site), "DivergedError", "init_sync=False"):
+        pytest.fail("they have passed for checkpoints")
+    assert ends == [None, None]
+
+
 ARRAYS = """
 import multiprocessing, sys, numpy as np, torch, braid.torch
 torch.set_num_threads(2)

@@ -185,11 +185,21 @@ class InterruptedLoop(FailingLoop):
 seen = collections.Counter()
 
 
+def loops():
+    """One whose only fault is that it repeats calls, or names no try, is also run without that, and must then finish."""
+    for seed in range(FIRST, FIRST + COUNT):
+        yield (loop := InterruptedLoop(seed))
+        if loop.has_aborts and not loop.has_signals and (loop.repeats_calls or not loop.named):
+            loop = InterruptedLoop(seed)
+            loop.named, loop.repeats_calls, loop.closes = True, False, loop.closes or bool(loop.groups & PARTS)
+            yield loop
+
+
 def main():
     warnings.simplefilter("ignore")
     world = None
-    for seed in range(FIRST, FIRST + COUNT):
-        loop, ending = InterruptedLoop(seed), "finished"
+    for loop in loops():
+        seed, ending = loop.seed, "finished"
         needs_one_group = loop.repeats_calls and loop.has_signals
         world = World() if world is None or needs_one_group else world
         try:

@@ -710,7 +710,7 @@ def noting_an_invitation_to_retry():
         if RANK == 0:
             Path(STORE).with_name("invited").touch()
         else:
-            retry_until_lost(dist.barrier, "east has died or left|had no name")
+            retry_until_lost(dist.barrier, "east has died or left")
     except braid.JobLostError as lost:
         assert RANK > 0 or "cannot be tried again" in str(lost)
     else:
@@ -724,6 +724,7 @@ def an_abort_inside_a_sharded_optimizers_step():
 
     model = DistributedDataParallel(Network())
     optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0.1)
+    new_iteration()
     backward(model)
     with noting_an_invitation_to_retry(), abort_at_call(1, LAST):
         optimizer.step()
@@ -733,6 +734,7 @@ def an_abort_while_a_rank_has_joined():
     """The first rank has run out of inputs, and hears of it as it leaves the block."""
     model = DistributedDataParallel(Network())
     with noting_an_invitation_to_retry(), model.join():
+        new_iteration()
         backward(model)
         if RANK > 0:
             with abort_at_call(1, LAST):

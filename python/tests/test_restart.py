@@ -108,3 +108,21 @@ def test_an_interrupt_in_a_callback_reaches_whoever_ran_it(depth, is_complete):
             futures.append(futures[-1].then(callback))
         futures[0].set_result(1)
     assert all(map(is_done, futures))
+
+
+def test_a_buffer_is_put_back_whoever_has_set_it(sync):
+    module = torch.nn.BatchNorm1d(2)
+    restart = Restart(sync, [module], module.parameters)
+    restart.begin_try("0", again=False)
+    module.num_batches_tracked.fill_(70)
+    restart.begin_try("0", again=True)
+    assert module.num_batches_tracked == 0
+
+
+def test_a_move_that_is_undone_by_subtraction_is_not_begun_again(sync):
+    module = torch.nn.Linear(8, 8)
+    restart = Restart(sync, [module], module.parameters)
+    restart.begin_try("0", again=False)
+    module.weight.detach().add_(0.05).sub_(0.05)
+    with pytest.raises(JobLostError, match="weights have changed"):
+        restart.begin_try("0", again=True)

@@ -14,4 +14,4 @@
 
 **Test.** `test_a_sum_is_finite_if_the_whole_is`, expected to fail.
 
-**Products.** An independent check found that 300 x 300 x 0 in float16 was NaN within one site. A site's product is now taken in float32 too (`test_a_sites_product_is_rounded_once`). One that overflows there, or as it leaves the site, is open as a sum is.
+**Products.** An independent check found that 300 x 300 in float16 at one site, times 0 at another, is NaN. That is open, as the sum is. Within one site the product is now taken in float32 (`test_a_sites_product_is_rounded_once`).

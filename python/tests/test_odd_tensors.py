@@ -66,11 +66,13 @@ def test_a_sites_product_is_rounded_once():
     assert fold(torch.tensor([300, 300, 0], dtype=torch.float16), "product") == 0
 
 
-def cancelling():
-    return total(torch.tensor(40_000 if dist.get_rank() < 2 else -40_000, dtype=torch.float16)).item()
+def cancelling(op, values):
+    dist.all_reduce(tensor := torch.tensor(values[dist.get_rank()], dtype=torch.float16), getattr(dist.ReduceOp, op))
+    return tensor.item()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: sum-overflows-in-a-site")
-def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path):
-    if results(lab, tmp_path, cancelling, TWO_BY_TWO) != [0] * 4:
+@pytest.mark.parametrize("op, values", [("SUM", [4e4, 4e4, -4e4, -4e4]), ("PRODUCT", [300, 300, 0, 1])])
+def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path, op, values):
+    if results(lab, tmp_path, cancelling, TWO_BY_TWO, op=op, values=values) != [0] * 4:
         pytest.fail("it has overflowed")

@@ -6,6 +6,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 
 **Figures**
 - [figures.md](figures.md): every target beside what was measured
+- [cost-of-fixes.md](cost-of-fixes.md): the fixes since 0.2.0, timed beside it
+- [untested.md](untested.md): open bugs that have no test
 - [baseline.md](baseline.md): the first whole version, which later ones are measured against
 - [peers.md](peers.md): Gloo and Open MPI on the same links, tuned as well as we could
 - [full-size.md](full-size.md): the whole 3 GB on 433 virtual machines, and earlier runs
@@ -37,6 +39,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
+- [verified-copies.md](verified-copies.md): copies trust neither names, times nor the cache
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
 
 **The sum**

@@ -22,6 +22,11 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A sole member needs half of its relays, and is lost if all restart | [It needs one](bugs/elastic-job-waits-for-relays.md), and [one disk](bugs/sole-member-loses-every-relay.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
 | Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
+| An old disk that is the only voter is believed | [A second relay must vouch](bugs/restarted-relay-is-the-only-witness.md) |
+| Founders may hear no relay which knows | [Any two claims share two disks](bugs/launches-that-share-no-relay.md) |
+| `dst` is unchecked after a doubt | [`Resolve` checks it](bugs/dst-unchecked-after-a-doubt.md) |
+| A site without the checkpoint joins the wrong one of two loops | [It needs `epoch=`](bugs/wrong-loop-or-run.md) |
+| After an abort, a script that goes back cannot be told from one that goes on | It needs `iteration(n)` |
 
 ## What agreement assumes
 
@@ -30,17 +35,10 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 - **Two bad disks.** Of three voters, X and Y accept a successor. Then X is put back to an older copy, Y is wiped, and an old process asks all three. It sees what it would had nothing been accepted, X only restarted, and Y lost its disk.
   An old disk cannot tell that it is one. To doubt two restarted voters in place of one would only move the limit to three, and no job would change its hosts after a rolling restart.
   Two empty disks cannot fork a run, but can bring an ended one back. In run 1 both relays of a fixed job on two sites are wiped, and it goes on. In run 2 founders fenced it there first.
-- **An old disk that is the only voter.** A job on one site hears one relay. In run 1 that restarts. In run 2 founders fenced the job there, and the disk was then put back to before that. Run 1 must go on, also while every other relay is down.
-  A relay first catches up from every site in reach, and founders tell every site, so all that remember must be silent. [The other forms are closed.](lone-disk.md)
-  If that disk is *empty* and the cluster has no other site, the two runs are as alike, but the job can see its doubt. It [is lost](bugs/sole-member-loses-every-relay.md), which is better than two pasts.
-- **Founders that hear no relay which knows.** In run 1 the cluster is new, and one of a site's two relays is down. In run 2 a job runs beside that one, cut off, and the other has lost its disk or was down all along. Run 1 must begin.
-  Elastic founders ask every site, so for them every other must be ignorant or silent too. [The younger ends when two such jobs meet.](bugs/second-job-behind-a-partition.md)
-  A relay that saw a process's lifeline end is believed. If something between them closed it, and at every site that process's run hears only relays that the founders could not, it goes on.
+- **A lifeline that something else has closed.** A relay that saw a process's lifeline end is believed. If something between them closed it, and at every site that process's run hears only relays that the founders could not, it goes on.
+- **A site that is put back whole,** with every cluster file and disk, to before the other sites were added. It sees what a new cluster of one site would, and that must be able to launch.
 
 A relay that is taken out of the cluster file is taken to have stopped. In run 1 it is dead, and a launch must be able to go on. In run 2 it runs beside the old processes, cut off with them, and they have the old file.
-
-With notes in memory, a restart was always seen as forgetting. So a sole member with its only disk put back, and one whose founder heard only a wiped relay of a one-site cluster, were stopped then and are not now.
-The price of that was a lost job at each restart of an only relay.
 
 ## Beyond any fix
 
@@ -48,10 +46,8 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
   It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every relay that heard of their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) has restarted with no other in reach that had it.
-  And since a silent host may return at any time, a relay of finite memory must drop some will that is still wanted: ours do after 256 newer ones.
-- **A job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That `dst` is handed back at a doubt, unchecked, is by design and not of necessity.
+- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
@@ -68,9 +64,6 @@ These are of what callers mean, and of restarts.
 
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
-- **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
-  Nor can it be refused because earlier requests went unanswered: a caller that shares only at every tenth step does the same, and must get its state through.
-  [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
@@ -79,15 +72,8 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The sec
 
 - **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
-- **[An older checkpoint is not found before DDP's broadcast](start-of-ddp.md) where the ranks hold just what a right script would have given them.** The sites then train one model, from the weights of rank 0, as on Gloo. There are two such pairs.
-  *Rank 0 has loaded more often than every other site, or copies by hand after it has read their values too.* In one run it spreads a newer checkpoint over a common one, and in the other an older.
-  *Each site has its own seed and its own values, which a reader other than `torch.load`, DCP and safetensors gave (NumPy, pickle, `torch.jit.load`), or the script computed.* In one run they are each site's random start, and in the other its checkpoint.
-
-These are of [elastic epochs](epochs.md). On Gloo, a rank that lacks the others' checkpoint is in the wrong epoch too.
-
-- **A site that lacks the run's checkpoint joins the second of two loops as if it were the first, if one statement makes both, with one number or end.** Right: `train(100)`, resumed at 40 where there is a checkpoint.
-  Wrong: `for phase in range(saved_phase, 2): train(100)`, where the checkpoint was written after a `break` at 40. In both, every site makes one call, `attempts(100)`, at one place, and the members make it at iteration 40.
-  The run that wrote such a checkpoint was itself refused at its second call, and the site is at its own; but its gradients until then have counted. `epoch=phase` tells them apart.
+- **[An older checkpoint is not found before DDP's broadcast](start-of-ddp.md) where the ranks hold just what a right script would have given them.** The sites then train one model, from the weights of rank 0, as on Gloo.
+  *Each site has its own seed, and copies by hand values that a reader which Braid does not follow gave, or that the script computed.* In one run they are each site's random start, and in the other its checkpoint.
 
 These are of [a PyTorch script that does not say where it is](positions.md). Each wrong script makes the very calls of the right one beside it, and Gloo and NCCL, which match calls by their order, cannot tell them apart either.
 
@@ -95,12 +81,7 @@ These are of [a PyTorch script that does not say where it is](positions.md). Eac
 | --- | --- | --- |
 | Every rank calls `all_reduce(a)`, then `all_reduce(b)` | One catches an exception of its own after the first, and begins again: `all_reduce(a)` twice. With 1 and 10 on three ranks, Gloo gave 3 and 21, for 3 and 30 | `iteration(n)`, or `settle()` in the handler |
 | Every rank calls `zero_grad()` before each of two passes | One begins again, in silence, after the first | the same |
-| After an abort every rank repeats the failed call, or all leave it out | Only some leave it out, and their next call has the same shape | an `iteration(n)` for each call |
-| After an abort a rank repeats the failed call, and later sends its next message | It begins again, and sends the last message a second time | `iteration(n)` |
-| After `optimizer.step()` a call that logs the loss aborts, and all go on to the next batch | All do the same batch again, and so step twice. So too, a repeated forward pass moves BatchNorm's statistics twice | `iteration(n)` |
-| With no optimizer, a script updates its weights by hand after each pass, and repeats the pass that aborts | One write in two is SAM's move, and it begins again from the moved weights | `iteration(n)` |
-| After an abort a script loads or corrects its weights, and begins again | It adds noise to them before each try's first pass, and does not take the failed try's back | `iteration(n)` |
-| A script with no DDP or FSDP2 model begins again, and clears its gradients | It does not clear them, which is no call of Braid's | nothing |
+| A script with no DDP or FSDP2 model and no optimizer begins again, and clears its gradients | It does not clear them, which is no call of Braid's | nothing |
 | Every rank calls `iteration(0)` again, for a retry | One has left the epoch, and means the next one's first | a name of its own, as `(epoch, 0)` |
 
 These are of streams.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_a_sum_is_finite_if_the_whole_is`, expected to fail.
+
+**Products.** An independent check found that 300 x 300 in float16 at one site, times 0 at another, is NaN. That is open, as the sum is. Within one site the product is now taken in float32 (`test_a_sites_product_is_rounded_once`).

@@ -7,6 +7,7 @@ import torch.distributed._functional_collectives as functional
 from worlds import TWO_BY_TWO, check_like_gloo, results
 
 import braid.torch
+from braid.torch._data._fold import fold
 
 
 def total(tensor):
@@ -61,11 +62,17 @@ def test_an_abort_passes_over_an_output_that_has_been_freed(lab, tmp_path):
     results(lab, tmp_path, freed)
 
 
-def cancelling():
-    return total(torch.tensor(40_000 if dist.get_rank() < 2 else -40_000, dtype=torch.float16)).item()
+def test_a_sites_product_is_rounded_once():
+    assert fold(torch.tensor([300, 300, 0], dtype=torch.float16), "product") == 0
+
+
+def cancelling(op, values):
+    dist.all_reduce(tensor := torch.tensor(values[dist.get_rank()], dtype=torch.float16), getattr(dist.ReduceOp, op))
+    return tensor.item()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: sum-overflows-in-a-site")
-def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path):
-    if results(lab, tmp_path, cancelling, TWO_BY_TWO) != [0] * 4:
+@pytest.mark.parametrize("op, values", [("SUM", [4e4, 4e4, -4e4, -4e4]), ("PRODUCT", [300, 300, 0, 1])])
+def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path, op, values):
+    if results(lab, tmp_path, cancelling, TWO_BY_TWO, op=op, values=values) != [0] * 4:
         pytest.fail("it has overflowed")

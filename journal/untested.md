@@ -4,6 +4,7 @@
 | --- | --- |
 | Founders that share no state are not compared | Callers share a state only after a step, and no step waits for that. So steps that begin within a round trip still commit, and a caller that first asks after its second commit is passed over |
 | `break` under DiLoCo is only logged | A generator that is being closed cannot raise to its caller |
+| A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
 | [A healthy site is left out](bugs-simulator.md#three-seeds-that-pass-only-by-luck) | It no longer shows in its two seeds, nor in 72 scripted worlds |
 | [Stalls on starved processors](bugs/stalls-on-starved-processors.md) | The simulator does not show them |

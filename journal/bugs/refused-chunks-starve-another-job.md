@@ -11,3 +11,6 @@
 **Cost.** A receiver that is over 96 MiB and ten refusals late gets those chunks up to two round trips later.
 
 **Test.** `TestChunksThatAreAlwaysRefusedStarveNoOther`, `TestChunksForALateReceiverAreNotSentOverAndOver`.
+
+**Open.** An independent check found that each operation backs off by itself. At 100 Mbit/s, 200 MB in 100 early gathers held another job's sum for 58 s, and in one gather for 8 s.
+With 40,000 tiny ones the first step took twice as long as on 0.2.0, perhaps from the search of the list of backoffs. `TestChunksOfManyOperationsAreNotSentOverAndOver` is expected to fail.

@@ -6,17 +6,28 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-func TestChunksForALateReceiverAreNotSentOverAndOver(t *testing.T) {
+func TestChunksForALateReceiverAreNotSentOverAndOver(t *testing.T) { sendToALateReceiver(t, 1) }
+
+func TestChunksOfManyOperationsAreNotSentOverAndOver(t *testing.T) {
+	known.Issue(t, "refused-chunks-starve-another-job", "bytes to a receiver that refuses them")
+	sendToALateReceiver(t, 64)
+}
+
+func sendToALateReceiver(t *testing.T, operations int) {
 	const size = 8 << 20
 	o := newOverlay(t, 2)
 	o.sites[1].Collectives.LimitMemory(1 << 20)
 	_, steps := o.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
 	gather := func(site mesh.Site) {
-		steps[site].Submit(o.now, 0, collective.Spec{Kind: collective.AllGather, Size: size}, make([]byte, 2*size), make([]byte, size), nil)
+		part := size / operations
+		for range operations {
+			steps[site].Submit(o.now, 0, collective.Spec{Kind: collective.AllGather, Size: part}, make([]byte, 2*part), make([]byte, part), nil)
+		}
 	}
 	wait := func(d time.Duration) {
 		for range d / hop {

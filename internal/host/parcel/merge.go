@@ -21,6 +21,7 @@ import (
 //	.braid-merging-HASH/ID/record         what is needed to undo the merge (undo.go); it is renamed once that is not to be
 //	.braid-merging-HASH/ID/new/PATH       what has yet to move in
 //	.braid-merging-HASH/ID/old/PATH       the files that have moved out
+//	.braid-merging-HASH/ID/displaced-N    what another program put under entry N's name while that was free
 //	.braid-merging-HASH/ID/withdrawn-N    entry N, once an undo has taken it out again
 //
 // Every rename is from or to ID, so a merge can make no more once another claim has renamed that.
@@ -33,13 +34,19 @@ type change struct {
 	Old, New uint64 // the identities of what had the name, and of what was staged
 }
 
+// folderInfo adds a folder's birth time, since a new folder often gets a deleted one's inode number.
+type folderInfo struct {
+	fs.FileInfo
+	born uint64
+}
+
 // identity tells a folder from others, and a file from others and from its own later versions. It is 0 for nothing.
 func identity(info fs.FileInfo) uint64 {
 	switch {
 	case info == nil:
 		return 0
 	case info.IsDir():
-		return ^info.Sys().(*syscall.Stat_t).Ino
+		return ^info.Sys().(*syscall.Stat_t).Ino ^ info.(folderInfo).born
 	}
 	return stamp(info)
 }
@@ -57,6 +64,16 @@ func (c *claim) newMerge() *merge {
 	return &merge{claim: c, top: top, work: work, record: work + "/record", new: work + "/new", old: work + "/old"}
 }
 
+// identify is look, with all that identity needs.
+func (m *merge) identify(name string) (fs.FileInfo, error) {
+	info, err := m.look(name)
+	if info == nil || !info.IsDir() {
+		return info, err
+	}
+	s, err := m.statFolder(name)
+	return folderInfo{info, uint64(s.Btime.Sec)*1e9 + uint64(s.Btime.Nsec)}, ifThere(err)
+}
+
 // find returns what has each of the copy's paths below top. It follows no link.
 func (m *merge) find(top string) (map[string]fs.FileInfo, error) {
 	found := map[string]fs.FileInfo{}
@@ -64,7 +81,7 @@ func (m *merge) find(top string) (map[string]fs.FileInfo, error) {
 		if parent := found[path.Dir(c.Path)]; i > 0 && (parent == nil || !parent.IsDir()) {
 			continue
 		}
-		info, err := m.look(path.Join(top, c.Path))
+		info, err := m.identify(path.Join(top, c.Path))
 		if err != nil {
 			return nil, err
 		}
@@ -94,14 +111,15 @@ func (m *merge) describe(entries []Entry, staged string) error {
 	return err
 }
 
-// run moves in all that is staged, or undoes its work. check has the last word on the result.
+// run moves in all that is staged, or undoes its work. check has the last word on what is staged.
 func (m *merge) run(staged string, check func(top string) error) error {
 	for _, step := range []func() error{
 		m.begin,
 		func() error { return m.rename(staged, m.new) },
 		m.moveOut,
+		func() error { return check(m.new) },
 		m.moveIn,
-		func() error { return check(m.name) },
+		m.checkPresent,
 		m.markDone,
 	} {
 		if err := step(); err != nil {
@@ -136,15 +154,53 @@ func (m *merge) moveOut() error {
 		if err := m.makeFolder(path.Dir(to), changed); err != nil {
 			return err
 		}
-		if err := ifThere(m.rename(from, to)); err != nil {
+		if err := m.moveAside(c, to); err != nil {
 			return m.blame(c, err)
-		}
-		if info, err := m.look(to); err != nil || (info != nil && info.IsDir()) {
-			return m.blame(c, cmp.Or(err, fs.ErrExist))
 		}
 		changed[path.Dir(from)] = true
 	}
 	return m.syncAll(changed)
+}
+
+// moveAside frees a file's name. It fails if another program has put a folder there, or has replaced the file's folder with its own.
+func (m *merge) moveAside(c change, to string) error {
+	if err := ifThere(m.rename(path.Join(m.name, c.Path), to)); err != nil {
+		return err
+	}
+	switch info, err := m.look(to); {
+	case info == nil:
+		return err
+	case info.IsDir():
+		return fs.ErrExist
+	case identity(info) == c.Old:
+		return nil
+	}
+	within := path.Dir(c.Path)
+	parent := m.changes[max(0, slices.IndexFunc(m.changes, func(p change) bool { return p.Path == within }))]
+	info, err := m.identify(path.Join(m.name, within))
+	if err == nil && parent.Old != 0 && identity(info) != parent.Old {
+		return fs.ErrExist
+	}
+	return err
+}
+
+// displaceTries is how often a file's name is freed for it, while another program keeps taking that.
+const displaceTries = 100
+
+func (m *merge) displaced(n int) string { return fmt.Sprintf("%s/displaced-%d", m.work, n) }
+
+// checkPresent fails if an entry is missing. Others may write a file as soon as it has its name, so sizes prove nothing.
+func (m *merge) checkPresent() error {
+	there, err := m.find(m.name)
+	if err != nil {
+		return err
+	}
+	for _, c := range m.changes {
+		if info := there[c.Path]; info == nil || info.IsDir() != c.IsDir {
+			return m.blame(c, fs.ErrNotExist)
+		}
+	}
+	return nil
 }
 
 // makeFolder makes a folder, and those above it up to one that has been made. MkdirAll would bring back a merge that was taken over.
@@ -159,13 +215,19 @@ func (m *merge) makeFolder(name string, made map[string]bool) error {
 // moveIn moves a new folder whole, unless another program has made it meanwhile.
 func (m *merge) moveIn() error {
 	changed, moved := map[string]bool{}, map[string]bool{}
-	for _, c := range m.changes {
+	for n, c := range m.changes {
 		moved[c.Path] = moved[path.Dir(c.Path)]
 		if moved[c.Path] || (c.IsDir && c.Old != 0) {
 			continue
 		}
 		to := path.Join(m.name, c.Path)
 		err := m.renameIfFree(path.Join(m.new, c.Path), to)
+		for try := 0; try < displaceTries && !c.IsDir && errors.Is(err, fs.ErrExist); try++ {
+			if err := m.moveAside(c, m.displaced(n)); err != nil {
+				return m.blame(c, err)
+			}
+			err = m.renameIfFree(path.Join(m.new, c.Path), to)
+		}
 		moved[c.Path], changed[path.Dir(to)] = err == nil, true
 		if c.IsDir && errors.Is(err, fs.ErrExist) {
 			if info, _ := m.look(to); info != nil && info.IsDir() {

@@ -13,9 +13,15 @@ import (
 	"syscall"
 )
 
+// undoTries lets an undo outlast the burst of errors that failed its merge.
+const undoTries = 5
+
 // fail undoes this merge, and adds to its error what could not be undone.
 func (m *merge) fail(cause error) error {
 	err := m.abandon()
+	for try := 1; try < undoTries && err != nil; try++ {
+		err = m.abandon()
+	}
 	return errors.Join(cause, err, m.warning)
 }
 
@@ -105,6 +111,9 @@ func (m *merge) withdraw(there map[string]fs.FileInfo) (err error) {
 		own := c.New != 0 && identity(there[c.Path]) == c.New
 		if !c.IsDir {
 			err = m.withdrawFile(c, own, fmt.Sprintf("%s/withdrawn-%d", m.work, n))
+			if err == nil {
+				err = m.withdrawFile(c, false, m.displaced(n))
+			}
 		} else if own {
 			err = m.removeIfEmpty(path.Join(m.name, c.Path))
 		}
@@ -123,8 +132,10 @@ func (m *merge) withdrawFile(c change, own bool, out string) error {
 			return err
 		}
 	}
-	if info, err := m.look(out); info == nil || identity(info) == c.New {
+	if info, err := m.identify(out); info == nil || err != nil {
 		return err
+	} else if identity(info) == c.New {
+		return m.remove(out) // at once, so that the undo needs no room on the disk
 	}
 	if err := m.renameIfFree(out, name); !isPlaceLost(err) {
 		return err
@@ -151,16 +162,28 @@ func (m *merge) restore(there map[string]fs.FileInfo) error {
 		}
 	}
 	if written && len(files) > 0 {
-		return m.keep(m.old, ".")
+		return m.keepOld(old)
 	}
 	for _, file := range files {
 		if err := m.renameIfFree(path.Join(m.old, file), path.Join(m.name, file)); isPlaceLost(err) {
-			return m.keep(m.old, ".")
+			return m.keepOld(old)
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// keepOld keeps the old files apart. Those that others wrote after the merge began are not old, and go back.
+func (m *merge) keepOld(old map[string]fs.FileInfo) error {
+	for _, c := range m.changes {
+		if info := old[c.Path]; !c.IsDir && info != nil && identity(info) != c.Old {
+			if err := m.renameIfFree(path.Join(m.old, c.Path), path.Join(m.name, c.Path)); err != nil && !isPlaceLost(err) {
+				return err
+			}
+		}
+	}
+	return m.keep(m.old, ".")
 }
 
 // isPlaceLost reports whether a rename failed because its name has been taken, or its folder has gone.

@@ -33,6 +33,7 @@ type bench struct {
 	root           *os.Root
 	sent, old, new filetree.Tree
 	to             string
+	killed         bool // a merge or its undo was stopped for good
 }
 
 // Without flags, renames are as on NFS.
@@ -112,7 +113,7 @@ func (b *bench) isPartOf(got, version filetree.Tree) bool {
 	return true
 }
 
-// judge demands the new tree after a success, and else the old or the new, which may lack files only until recovery.
+// judge demands the new tree after a success, and else the old or the new, which may lack files only between a kill and recovery.
 // It then has a restarted receiver finish the copy.
 func (b *bench) judge(outcome error) {
 	b.Helper()
@@ -123,7 +124,7 @@ func (b *bench) judge(outcome error) {
 			b.Fatalf("%s, with the outcome %v: %q", when, outcome, got.Differences(b.new))
 		}
 	}
-	whole("at first", len(must(filepath.Glob(b.target+"/.braid-merging-*/*/record"))) > 0)
+	whole("at first", b.killed && len(must(filepath.Glob(b.target+"/.braid-merging-*/*/record"))) > 0)
 	must(0, Recover(b.Context(), b.root))
 	whole("after a restart", false)
 	outcome = b.copy(nil)
@@ -165,6 +166,7 @@ func TestDrawnLandingsLeaveTheOldTreeOrTheNew(t *testing.T) {
 				case 1:
 					b.judge(b.copy(failing(count, at, 1+r.IntN(3), unix.EIO)))
 				default:
+					b.killed = true
 					outcome := b.copy(failing(count, at, forever, context.Canceled))
 					for outcome != nil && r.IntN(2) == 0 { // its successors are killed too, often as they undo its work
 						outcome = b.copy(failing(new(atomic.Int64), 1+r.IntN(60), forever, context.Canceled))
@@ -200,7 +202,17 @@ func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int))
 
 func TestAMergeThatIsKilledAnywhereLeavesOneCheckpoint(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		b.killed = true
 		b.judge(b.commit(failing(count, at, forever, context.Canceled)))
+	})
+}
+
+func TestAMergeThatFailsOnceUndoesItself(t *testing.T) {
+	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+		outcome := b.commit(failing(count, at, 1, unix.EIO))
+		if got := must(filetree.Read(b.target)); !maps.Equal(got, b.new) && (outcome == nil || !maps.Equal(got, b.old)) {
+			b.Errorf("with the outcome %v: %q", outcome, got.Differences(b.old))
+		}
 	})
 }
 
@@ -288,6 +300,7 @@ func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
 		outcome := b.commit(func() error {
 			if int(count.Add(1)) == at {
 				before := backups()
+				b.killed = true                       // the other machine's undo is
 				stall := &Watch{fault: func() error { // it gets as far as putting one file back
 					if backups() < before {
 						return context.Canceled

@@ -183,7 +183,7 @@ func TestAReplacedFileThatIsStillOpenFailsNoCopy(t *testing.T) {
 }
 
 func TestAKilledMergeLeavesAllTheFilesEvenBeforeRecovery(t *testing.T) {
-	known.Issue(t, "folder-lacks-files-until-recovery", "run/a. holds")
+	known.Issue(t, "folder-lacks-files-until-recovery", `run/a. holds "", .*no such file`)
 	b := newBench(t, checkpoint("new", "a", "c"), checkpoint("old", "a"), true)
 	b.killOnceGone("run/a")
 	b.holds("run/a", "olda")

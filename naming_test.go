@@ -275,16 +275,19 @@ func TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther(t *testing
 				back.Founding = sites[2].joined().Founding()
 				sites[2].kill()
 				s.goOn(sites[:2]...)
-				for site, p := range sites[:2] {
+				for _, p := range sites[:2] {
 					if closed {
 						p.joined().Close()
 					}
 					p.kill()
-					if relaunched {
-						time.AfterFunc(2*time.Second, func() { s.train(mesh.Site(site), 0, next) })
-					}
 				}
-				for _, p := range []*pupil{s.train(2, 0, back), s.train(2, 1, back)} {
+				returning := []*pupil{s.train(2, 0, back), s.train(2, 1, back)}
+				if relaunched {
+					time.Sleep(2 * time.Second)
+					s.train(0, 0, next)
+					s.train(1, 0, next)
+				}
+				for _, p := range returning {
 					s.ends(p, ErrJobLost)
 					if p.joined() != nil {
 						s.Errorf("it has joined: %v", p)

@@ -169,6 +169,9 @@ func TestAJobIsShownWithWhatItWaitsForAndItsNameStaysText(t *testing.T) {
 		t.Errorf("braid status printed %q", status)
 	}
 
+	eventually(t, "that report has reached the controller's site too", func() bool {
+		return strings.Contains(c.get("controller", "/state.json"), `"reason":"host 0 cannot be heard`)
+	})
 	page := c.do(t, "exec", append([]string{"controller", "--"}, browse(t, "http://"+c.node("controller").Admin)...)...)
 	mustContain(t, page, strings.ReplaceAll(html.EscapeString(shown), "&#34;", `"`), ">a, b, c</td>", ">5</td>", "waits for <b", "aborted: late", "The best ring is")
 	if strings.Contains(regexp.MustCompile(`title="[^"]*"`).ReplaceAllString(page, ""), "<img") {

@@ -11,6 +11,37 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
+// lateReceiver is two sites in a step. The first has begun gathers of more than the second has room for.
+type lateReceiver struct {
+	*overlay
+	jobs  []*collective.Job
+	steps []*collective.Step
+	part  int
+}
+
+const earlySize = 8 << 20
+
+func newLateReceiver(t *testing.T, operations int) *lateReceiver {
+	l := &lateReceiver{overlay: newOverlay(t, 2), part: earlySize / operations}
+	l.sites[1].Collectives.LimitMemory(1 << 20)
+	l.jobs, l.steps = l.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
+	for range operations {
+		l.gather(0, nil)
+	}
+	l.wait(3 * time.Second)
+	return l
+}
+
+func (l *lateReceiver) gather(site mesh.Site, done func()) {
+	l.steps[site].Submit(l.now, 0, collective.Spec{Kind: collective.AllGather, Size: l.part}, make([]byte, 2*l.part), make([]byte, l.part), done)
+}
+
+func (l *lateReceiver) wait(d time.Duration) {
+	for range d / hop {
+		l.step()
+	}
+}
+
 func TestChunksForALateReceiverAreNotSentOverAndOver(t *testing.T) { sendToALateReceiver(t, 1) }
 
 func TestChunksOfManyOperationsAreNotSentOverAndOver(t *testing.T) {
@@ -19,33 +50,21 @@ func TestChunksOfManyOperationsAreNotSentOverAndOver(t *testing.T) {
 }
 
 func sendToALateReceiver(t *testing.T, operations int) {
-	const size = 8 << 20
-	o := newOverlay(t, 2)
-	o.sites[1].Collectives.LimitMemory(1 << 20)
-	_, steps := o.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
-	gather := func(site mesh.Site) {
-		part := size / operations
-		for range operations {
-			steps[site].Submit(o.now, 0, collective.Spec{Kind: collective.AllGather, Size: part}, make([]byte, 2*part), make([]byte, part), nil)
-		}
-	}
-	wait := func(d time.Duration) {
-		for range d / hop {
-			o.step()
-		}
-	}
-	gather(0)
-	wait(3 * time.Second)
-	sent := 0
-	o.tamper = func(p *wire.Packet) { sent += len(p.Payload) }
-	wait(3 * time.Second)
-	if sent < wire.ChunkSize || sent > size/2 {
+	l, sent := newLateReceiver(t, operations), 0
+	l.tamper = func(p *wire.Packet) { sent += len(p.Payload) }
+	l.wait(3 * time.Second)
+	if sent > earlySize/2 {
 		t.Errorf("in 3 s it sent %d bytes to a receiver that refuses them", sent)
 	}
-	began := o.now
-	gather(1)
-	o.commit(steps)
-	if took := o.now.Sub(began); took > time.Second {
+	began, before := l.now, sent
+	for range operations {
+		l.gather(1, nil)
+	}
+	l.commit(l.steps)
+	if took := l.now.Sub(began); took > time.Second {
 		t.Errorf("once the receiver had begun, the step took %v", took)
+	}
+	if sent-before < earlySize/2 {
+		t.Errorf("only %d bytes were left to send, so the receiver had room for most", sent-before)
 	}
 }

@@ -68,18 +68,18 @@ func (r *Relay) ask(now time.Time, question checkup.Question) {
 			question.AskPatient(p, func(f *wire.Frame) { sibling.Send(now, f) })
 		}
 	}
-	if host := r.yardstick(); host != nil && len(patients) > 0 {
+	if host := r.yardstick(now, question); host != nil && len(patients) > 0 {
 		host.unanswered++
-		question.Ask(func(f *wire.Frame) { send(host, f) })
+		question.AskHost(now, &host.checkup, func(f *wire.Frame) { send(host, f) })
 	}
 }
 
 // yardstick returns a host to compare siblings with, or nil. With only one
 // sibling, there is no other way to tell which of the two is ill.
-func (r *Relay) yardstick() *Client {
+func (r *Relay) yardstick(now time.Time, question checkup.Question) *Client {
 	for i := range r.clients {
 		c := r.clients[(i+int(r.cfg.ID))%len(r.clients)]
-		if c.role == Host && !c.checkup.Slow() && c.unanswered < maxUnanswered {
+		if c.role == Host && c.checkup.MayAsk(now, question, len(r.siblings.Relays())) && c.unanswered < maxUnanswered {
 			return c
 		}
 	}
@@ -96,6 +96,7 @@ func (r *Relay) takeCheckup(now time.Time, c *Client, f *wire.Frame) error {
 	case err != nil:
 	case c.role == Host:
 		c.unanswered = 0
+		c.checkup.Answered(now, check)
 		r.health.examiner.HostAnswered(now, check)
 	default:
 		send(c, check.Answered(f, r.health.pulse.Vitals()))

@@ -1,6 +1,4 @@
-# A host whose own network is full makes it worse
-
-**Open.**
+# A host whose own network is full made it worse
 
 **Showed.** On [full-size machines](../full-size.md), one sent more than twice its share of bytes. In the simulator, a host whose network falls to 2 Mbit/s
 delivers a third of that at a site of two relays, and with eight nothing for a minute. With one relay, or at 10 Mbit/s, it fills its network with chunks.
@@ -13,4 +11,9 @@ A host is spared that only while it is known to be slow.
 **Tried in vain,** each by itself: relays ask no host whose row shows a lag of a second; and a host that lags leaves the padding out of its answers. The stream had 11 and 13 kB/s of 250.
 With the first, the answers went on. Why was not found.
 
-**Test.** `TestAHostWhoseOwnNetworkIsFullStillSendsChunks` is expected to fail.
+**Fix.** A relay goes by what it measures itself. It puts no padded question to a host that owes it a padded answer, and then rests for eight times as long as that took, times the site's relays.
+So all of them together take at most an eighth of the host's network, or one question a minute each.
+
+**Cost.** At a site of two relays whose hosts are all slow, a relay with a slow network is found later.
+
+**Test.** `TestAHostWhoseOwnNetworkIsFullStillSendsChunks`, `TestShareSeeds`. The full-size machines were not run again.

@@ -24,7 +24,7 @@ func TestAHostSendsThroughARelayWhoseSiblingHasTheOnlyLane(t *testing.T) {
 }
 
 func TestAHostWhoseOwnNetworkIsFullStillSendsChunks(t *testing.T) {
-	known.Issue(t, "full-host-makes-it-worse", "the stream has")
+	heavy(t)
 	const card = 250e3
 	for seed := range uint64(4) {
 		s := beginFrom(t, seed+1, flawless(2, 8, 1, 12e6))

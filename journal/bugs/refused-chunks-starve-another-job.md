@@ -12,5 +12,16 @@
 
 **Test.** `TestChunksThatAreAlwaysRefusedStarveNoOther`, `TestChunksForALateReceiverAreNotSentOverAndOver`.
 
-**Open.** An independent check found that each operation backs off by itself. At 100 Mbit/s, 200 MB in 100 early gathers held another job's sum for 58 s, and in one gather for 8 s.
-With 40,000 tiny ones the first step took twice as long as on 0.2.0, perhaps from the search of the list of backoffs. `TestChunksOfManyOperationsAreNotSentOverAndOver` is expected to fail.
+**Again.** An independent check found that each operation backed off by itself, after ten refusals of its own. At 100 Mbit/s, 200 MB in 100 early gathers held another job's sum for 58 s, and in one gather for 8 s.
+With 40,000 tiny ones the first step took twice as long as on 0.2.0.
+
+**Second fix.** The sender no longer guesses. A receiver that is full defers a chunk, and asks for it by its packet's number when the operation begins, when it never can, or when memory comes free.
+So a chunk that cannot be taken crosses once, and then costs nothing. Backoffs remain for other refusals and for peers of protocol 2, and are found in a map.
+The 8 s had [another cause](large-step-starves-another-job.md).
+
+**Cost.** Protocol 3 has a new packet, *want*, and a third answer in an acknowledgement. A receiver keeps up to a million tickets, and refuses beyond that.
+
+**Test.** `TestChunksOfManyOperationsAreNotSentOverAndOver`, `TestALateReceiverAsksForMoreAsMemoryComesFree`, `TestNoChunkWaitsForAnOperationThatWillNeverBegin`, `TestShareSeeds`.
+
+**Set aside.** One budget of tries for each peer: with 4,000 groups, the one that is wanted would wait minutes for its turn.
+Asking by the operation's name: the sender would have to remember each request, in case it had overtaken the refusal.

@@ -17,5 +17,5 @@ Changing the limit on streams alone passed a first form of the test, and left th
 
 **Again.** An independent check of the fix found that 4,000 dials to a slow host held up all dials to its site for 15 s, since they shared one queue. A peer's dials beyond its first 64 now go behind other peers', which left gaps of 2 s in that case.
 
-**Still open.** They still share the site's window. `TestManyDialsToOneHostHoldUpNoneToItsNeighbour` is expected to fail, and no passing test covers that last change.
-A first form of that test had no slow host, but a link of 200 kB/s. There the neighbour's dial took over 2 s with the fix too, and why was not looked into.
+They still shared the site's window, which the slow host's filled. That rule is gone: each peer's dials have a queue of their own, and may always have an equal part of the window in flight.
+`TestManyDialsToOneHostHoldUpNoneToItsNeighbour` shows it.

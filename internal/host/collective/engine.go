@@ -69,6 +69,7 @@ type Engine struct {
 	epoch        time.Time
 	early        int
 	earlyLimit   int
+	deferred     deferrals
 	leastResults int
 	tasks        tasks
 	worker       *codec.Worker // for RunTasks
@@ -206,6 +207,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 func (e *Engine) Tick(now time.Time) {
 	e.transfers.Tick(now)
 	e.tickDebts(now)
+	e.tickDeferred(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}

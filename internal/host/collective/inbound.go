@@ -36,7 +36,7 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 		s.lacks(now, m)
 		return transport.Used
 	case j.engine.early >= j.engine.earlyLimit:
-		return transport.Refused
+		return j.engine.putOff(j, from, m)
 	}
 	j.keepEarly(m)
 	return transport.Kept
@@ -47,13 +47,17 @@ func (j *Job) keepEarly(m message) {
 	j.engine.early += cap(m.frame.B)
 }
 
-// takeEarly returns the messages that came before their operation. The caller owns their frames.
+// takeEarly returns the messages that came before their operation, and asks for those that were deferred. The caller owns their frames.
 func (j *Job) takeEarly(name opName) []message {
 	held := j.early[name]
 	delete(j.early, name)
+	freed := 0
 	for _, m := range held {
-		j.engine.early -= cap(m.frame.B)
+		freed += cap(m.frame.B)
 	}
+	j.engine.early -= freed
+	j.engine.wantOp(j.now, jobOp{j, name})
+	j.engine.wantOldest(j.now, freed)
 	return held
 }
 

@@ -46,7 +46,7 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
-		out.Topic = m.topic()
+		out.Topic, out.Flow = m.topic(), m.job
 	}
 	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
 	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -26,14 +25,14 @@ func newLateReceiver(t *testing.T, operations int) *lateReceiver {
 	l.sites[1].Collectives.LimitMemory(1 << 20)
 	l.jobs, l.steps = l.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
 	for range operations {
-		l.gather(0, nil)
+		l.gather(0)
 	}
 	l.wait(3 * time.Second)
 	return l
 }
 
-func (l *lateReceiver) gather(site mesh.Site, done func()) {
-	l.steps[site].Submit(l.now, 0, collective.Spec{Kind: collective.AllGather, Size: l.part}, make([]byte, 2*l.part), make([]byte, l.part), done)
+func (l *lateReceiver) gather(site mesh.Site) {
+	l.steps[site].Submit(l.now, 0, collective.Spec{Kind: collective.AllGather, Size: l.part}, make([]byte, 2*l.part), make([]byte, l.part), nil)
 }
 
 func (l *lateReceiver) wait(d time.Duration) {
@@ -43,11 +42,7 @@ func (l *lateReceiver) wait(d time.Duration) {
 }
 
 func TestChunksForALateReceiverAreNotSentOverAndOver(t *testing.T) { sendToALateReceiver(t, 1) }
-
-func TestChunksOfManyOperationsAreNotSentOverAndOver(t *testing.T) {
-	known.Issue(t, "refused-chunks-starve-another-job", "bytes to a receiver that refuses them")
-	sendToALateReceiver(t, 64)
-}
+func TestChunksOfManyOperationsAreNotSentOverAndOver(t *testing.T) { sendToALateReceiver(t, 64) }
 
 func sendToALateReceiver(t *testing.T, operations int) {
 	l, sent := newLateReceiver(t, operations), 0
@@ -58,7 +53,7 @@ func sendToALateReceiver(t *testing.T, operations int) {
 	}
 	began, before := l.now, sent
 	for range operations {
-		l.gather(1, nil)
+		l.gather(1)
 	}
 	l.commit(l.steps)
 	if took := l.now.Sub(began); took > time.Second {
@@ -66,5 +61,30 @@ func sendToALateReceiver(t *testing.T, operations int) {
 	}
 	if sent-before < earlySize/2 {
 		t.Errorf("only %d bytes were left to send, so the receiver had room for most", sent-before)
+	}
+}
+
+func TestALateReceiverAsksForMoreAsMemoryComesFree(t *testing.T) {
+	l := newLateReceiver(t, 64)
+	engine := l.sites[1].Collectives
+	full := engine.Held()
+	for engine.Held() > 0 {
+		l.gather(1)
+	}
+	l.until(time.Second, "fetching the next chunks", func() bool { return engine.Held() > full/2 })
+}
+
+func TestNoChunkWaitsForAnOperationThatWillNeverBegin(t *testing.T) {
+	for name, end := range map[string]func(*lateReceiver){
+		"sealed":    func(l *lateReceiver) { l.steps[1].Seal(l.now) },
+		"aborted":   func(l *lateReceiver) { l.steps[1].Abort(l.now, "no") },
+		"closed":    func(l *lateReceiver) { l.jobs[1].Close() },
+		"restarted": func(l *lateReceiver) { l.sites[1] = l.start(1, 2, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLateReceiver(t, 64)
+			end(l)
+			l.until(5*time.Second, "releasing the chunks", l.sites[0].Quiet)
+		})
 	}
 }

@@ -25,19 +25,39 @@ type acks struct {
 	owed      []byte
 	echoes    []byte // the numbers of the last messages accepted
 	echoUntil time.Time
+	wanted    []uint64 // see deferral.go
+}
+
+// What an acknowledgement says of its message.
+const (
+	ackAccepted = iota
+	ackRefused
+	ackDeferred
+)
+
+// answerSoon is called before anything is added to what a peer is owed.
+func (t *Transport) answerSoon(now time.Time, p *peer) {
+	if len(p.acks.owed)+len(p.acks.wanted) == 0 {
+		t.acking = append(t.acking, p)
+		t.TickBy(now.Add(ackDelay))
+	}
 }
 
 func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, verdict Verdict) {
 	a := &p.acks
-	if len(a.owed) == 0 {
-		t.acking = append(t.acking, p)
-		t.TickBy(now.Add(ackDelay))
+	t.answerSoon(now, p)
+	answer := byte(ackAccepted)
+	switch verdict {
+	case Refused:
+		answer = ackRefused
+	case Deferred:
+		answer = ackDeferred
 	}
-	a.owed = wire.AppendBool(wire.AppendDuration(binary.BigEndian.AppendUint64(a.owed, number), wait), verdict == Refused)
+	a.owed = append(wire.AppendDuration(binary.BigEndian.AppendUint64(a.owed, number), wait), answer)
 	if verdict == Repeated {
 		a.echoUntil = now.Add(echoTime)
 	}
-	if verdict != Refused {
+	if answer == ackAccepted {
 		a.echoes = slices.Delete(a.echoes, 0, max(len(a.echoes)-(maxEchoes-1)*echoSize, 0))
 		a.echoes = binary.BigEndian.AppendUint64(a.echoes, number)
 	}

@@ -83,6 +83,7 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 		m.peer.inFlight += m.size
 	} else if m.isRequest() {
 		t.routes[m.To.Site].requests++
+		m.peer.requests.inFlight++
 	}
 	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
@@ -113,6 +114,7 @@ func (t *Transport) land(f *flight) bool {
 		f.message.peer.inFlight -= f.message.size
 	} else if f.message.isRequest() {
 		t.routes[f.message.To.Site].requests--
+		f.message.peer.requests.inFlight--
 	}
 	return true
 }
@@ -126,17 +128,19 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		return Invalid
 	}
 	for range count {
-		number, wait, refused := r.U64(), r.Duration(), r.Bool()
+		number, wait, answer := r.U64(), r.Duration(), r.U8()
 		f := t.flights[number]
 		if f == nil || f.message.peer != p {
 			continue
 		}
 		m, owner := f.message, f.message.Owner
 		p.ways.arrived(now, f)
-		if refused {
+		if answer != ackAccepted {
 			m.failures = 0
 			switch s, shelves := owner.(Shelver); {
 			case f.landed:
+			case answer == ackDeferred:
+				t.deferred(f)
 			case shelves && s.Shelve():
 				t.land(f)
 			case shelves: // it is wanted now, and so must not go behind the others

@@ -26,7 +26,7 @@ func (t *Transport) holdBack(now time.Time, m *Message) bool {
 // releaseHeld queues again as many of the chunks that were set aside as the peer has room for.
 func (t *Transport) releaseHeld(now time.Time, p *peer) {
 	for room := minWindow - p.inFlight; p.held.Len() > 0 && (room > 0 || !t.lags(p)); {
-		m := p.held.first
+		m := p.held.inTurn()
 		room -= m.size
 		t.enqueue(now, m)
 	}

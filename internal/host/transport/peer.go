@@ -48,13 +48,13 @@ type peer struct {
 	heard        time.Time
 	greeted      time.Time
 	unanswered   int // hellos
-	notices      int // control messages that are neither acknowledged nor cancelled
-	requests     int // likewise, and counted apart
+	notices      int // control messages, other than requests, that are neither acknowledged nor cancelled
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
 	held         queue // while it lags: see lag.go
 	inFlight     int   // bytes of chunks
+	requests     requests
 	acks         acks
 	ways         scouting
 }
@@ -185,6 +185,7 @@ func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
 		return
 	}
 	p.epoch++ // which cancels its messages, wherever they are queued
+	t.resumeAll(now, p)
 	for _, h := range t.handlers {
 		if h != nil {
 			h.PeerRestarted(now, p.host)
@@ -230,6 +231,7 @@ func (t *Transport) tickPeers(now time.Time) {
 	const eagerHellos = 25 // after which a peer that is not needed yet is asked less often
 	for _, p := range t.acking {
 		t.sendAcks(now, p)
+		t.sendWanted(now, p)
 	}
 	t.acking = t.acking[:0]
 	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {

@@ -2,12 +2,13 @@ package transport
 
 import (
 	"container/heap"
+	"slices"
 
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Priorities alone can starve a stream, or a message that is spurned. So the one that has waited
-// longest goes next, once mostOvertaking times its size has gone ahead of it.
+// Priorities alone can starve a stream, a message that is spurned, or a job behind another's large step. So in each
+// flow the message that has waited longest goes next, once mostOvertaking times its size has gone ahead of it.
 const mostOvertaking = 16
 
 // queue is a heap of messages. A message is in one queue at most, and knows its
@@ -18,26 +19,46 @@ type queue struct {
 	messages []*Message
 	bytes    int
 	passed   int
+	lines    []line
+}
 
-	first, last *Message // of a list in order of arrival
-	overtaking  int      // the bytes that have been sent ahead of the first, and not made up for
+// line is one flow's messages in a queue, as a list in order of arrival.
+type line struct {
+	first, last *Message
+	overtaking  int // the bytes that have been sent ahead of the first, and not made up for
+}
+
+func (q *queue) lineOf(m *Message) int {
+	return slices.IndexFunc(q.lines, func(l line) bool { return l.first.Flow == m.Flow })
+}
+
+// inTurn returns the oldest message of each flow in turn. The queue must not be empty.
+func (q *queue) inTurn() *Message {
+	l := q.lines[0]
+	q.lines = append(slices.Delete(q.lines, 0, 1), l)
+	return l.first
 }
 
 // take removes the message that is next, as it is sent.
 func (q *queue) take(m *Message) {
-	if m == q.first {
-		q.overtaking = max(q.overtaking-mostOvertaking*m.size, 0)
-	} else if q.first.mayStarve() {
-		q.overtaking += m.size
+	for i := range q.lines {
+		switch l := &q.lines[i]; {
+		case m != l.first && (m.Flow != l.first.Flow || l.first.mayStarve()):
+			l.overtaking += m.size
+		default:
+			l.overtaking = max(l.overtaking-mostOvertaking*m.size, 0)
+		}
 	}
 	m.leaveQueue()
-	if m := q.first; m != nil && m.mayStarve() && q.overtaking > mostOvertaking*m.size {
-		m.overdue = true
-		heap.Fix(q, m.place)
+	for _, l := range q.lines {
+		if l.overtaking > mostOvertaking*l.first.size {
+			l.first.overdue = true
+			heap.Fix(q, l.first.place)
+		}
 	}
 }
 
-// mayStarve is false of collectives' chunks, whose priorities go by their age.
+// mayStarve reports whether a message's own flow could keep it waiting. Not so a job's chunks, whose priorities go by their age.
 func (m *Message) mayStarve() bool { return m.Class == wire.Bulk || m.isRequest() || m.spurned() }
 
 // add moves a message here, from whichever queue it is in.
@@ -77,12 +98,12 @@ func (q *queue) Push(item any) {
 	m.queue, m.place = q, len(q.messages)
 	q.messages = append(q.messages, m)
 	q.bytes += m.size
-	if q.last == nil {
-		q.first = m
+	if i := q.lineOf(m); i < 0 {
+		q.lines = append(q.lines, line{first: m, last: m})
 	} else {
-		q.last.later = m
+		l := &q.lines[i]
+		l.last.later, m.earlier, l.last = m, l.last, m
 	}
-	m.earlier, q.last = q.last, m
 }
 
 func (q *queue) Pop() any {
@@ -90,15 +111,20 @@ func (q *queue) Pop() any {
 	m := q.messages[last]
 	q.messages[last], q.messages = nil, q.messages[:last]
 	q.bytes -= m.size
+	i := q.lineOf(m)
+	l := &q.lines[i]
 	if m.earlier == nil {
-		q.first = m.later
+		l.first = m.later
 	} else {
 		m.earlier.later = m.later
 	}
 	if m.later == nil {
-		q.last = m.earlier
+		l.last = m.earlier
 	} else {
 		m.later.earlier = m.earlier
+	}
+	if l.first == nil {
+		q.lines = slices.Delete(q.lines, i, i+1)
 	}
 	m.queue, m.earlier, m.later, m.overdue = nil, nil, nil, false
 	return m

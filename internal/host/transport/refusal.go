@@ -36,8 +36,8 @@ func (t *Transport) refused(now time.Time, f *flight) {
 	m := f.message
 	m.refusals++
 	key := topic{m.peer, m.Type, m.Topic}
-	i := slices.IndexFunc(t.backoffs, func(b *backoff) bool { return b.topic == key })
-	if i >= 0 || m.spurned() {
+	b := t.backoffOf[key]
+	if b != nil || m.spurned() {
 		t.counter++
 		m.refusals, m.order = maxRefusals, t.counter // behind the others that are spurned
 	}
@@ -45,11 +45,11 @@ func (t *Transport) refused(now time.Time, f *flight) {
 		t.retryLater(now, f)
 		return
 	}
-	if i < 0 {
-		i, t.backoffs = len(t.backoffs), append(t.backoffs, &backoff{topic: key})
+	if b == nil {
+		b = &backoff{topic: key}
+		t.backoffOf[key], t.backoffs = b, append(t.backoffs, b)
 	}
 	t.land(f)
-	b := t.backoffs[i]
 	b.waiting.add(m)
 	b.due = now.Add(retryDelay)
 }
@@ -58,12 +58,13 @@ func (t *Transport) tickBackoffs(now time.Time) {
 	t.backoffs = slices.DeleteFunc(t.backoffs, func(b *backoff) bool {
 		welcome := 0
 		b.trying = slices.DeleteFunc(b.trying, func(m *Message) bool {
-			if m.dead() && m.Class == wire.Control {
+			settled := m.dead() || m.deferred
+			if settled && m.Class == wire.Control {
 				welcome += followers
-			} else if m.dead() {
+			} else if settled {
 				welcome = b.waiting.Len()
 			}
-			return m.dead() || m.queue == &b.waiting
+			return settled || m.queue == &b.waiting
 		})
 		for range min(welcome, b.waiting.Len()) {
 			t.tryNext(now, b, 0)
@@ -71,7 +72,11 @@ func (t *Transport) tickBackoffs(now time.Time) {
 		if len(b.trying) == 0 && b.waiting.Len() > 0 && !now.Before(b.due) {
 			t.tryNext(now, b, maxRefusals)
 		}
-		return len(b.trying)+b.waiting.Len() == 0
+		if len(b.trying)+b.waiting.Len() > 0 {
+			return false
+		}
+		delete(t.backoffOf, b.topic)
+		return true
 	})
 }
 

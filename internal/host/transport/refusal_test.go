@@ -37,3 +37,17 @@ func TestChunksThatAreAlwaysRefusedStarveNoOther(t *testing.T) {
 		t.Error("a message that is now wanted has not been sent again")
 	}
 }
+
+func TestEveryFlowGetsAPartOfItsQueue(t *testing.T) {
+	n, body := tabletop.New(t), make([]byte, wire.ChunkSize)
+	n.Hosts[1].Handle(transport.TypeStream, new(inbox))
+	for range 2000 {
+		send(n, "large", transport.Message{Flow: 1, Body: body})
+	}
+	last := send(n, "large", transport.Message{Flow: 1})
+	sum := send(n, "sum", transport.Message{Flow: 2, Priority: 1, Body: body})
+	n.Until("the later flow's chunk has arrived", func() bool { return sum.acks > 0 })
+	if last.acks > 0 {
+		t.Error("it waited for all of the earlier flow")
+	}
+}

@@ -22,13 +22,14 @@ const (
 // route is all that is bound for one site, and the ways there.
 type route struct {
 	to     mesh.Site
-	queues [requestRank + 1][Modes]queue
+	queues [backgroundRank + 1][Modes]queue
 	paths  []*path // every one lately used
 	pass   float64 // the weighted round robin's clock
 
 	yield      yield
-	requests   int // in flight
-	mostRelays int // that the site's row has listed
+	requests   int     // in flight
+	asked      []*peer // those with requests that are queued or in flight
+	mostRelays int     // that the site's row has listed
 
 	stale    bool
 	shortest *path   // nil if the site cannot be reached
@@ -45,8 +46,11 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 	case !m.peer.ready():
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
+	case m.isRequest():
+		t.routes[m.To.Site].addRequest(m)
+		t.dirty = true
 	default:
-		t.routes[m.To.Site].queues[m.rank()][m.Mode].add(m)
+		t.routes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)
 		t.dirty = true
 	}
 }
@@ -62,7 +66,7 @@ func (t *Transport) serve(now time.Time, r *route) (moved bool) {
 			}
 		}
 	}
-	return moved
+	return t.serveRequests(now, r) || moved
 }
 
 func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {

@@ -41,6 +41,7 @@ const (
 	TypeCommit
 	TypeTransfer
 	typeScout
+	typeWant
 	types
 )
 
@@ -82,9 +83,12 @@ type Message struct {
 	Avoid mesh.SiteSet
 	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and request.go.
 	Topic uint64
+	// Flow, if not 0, is shared by chunks that together are sure of a part of their queue, whatever the others' priorities: see queue.go.
+	Flow uint64
 
 	done      bool
 	sent      bool
+	deferred  bool // until its receiver asks for it
 	failures  int
 	refusals  int
 	bounces   int
@@ -96,7 +100,7 @@ type Message struct {
 	failedBy  []*access.Relay // since it last tried them all
 	queue     *queue          // that it waits in, if any
 	place     int             // in that
-	earlier   *Message        // its neighbours there, in order of arrival
+	earlier   *Message        // its flow's neighbours there, in order of arrival
 	later     *Message
 	overdue   bool // it is next there, whatever its priority
 	peer      *peer
@@ -120,13 +124,14 @@ type Shelver interface {
 // Verdict is what a Handler did with a message.
 type Verdict uint8
 
-// Only a refused message will come again.
+// Only a refused or deferred message will come again.
 const (
 	Used     Verdict = iota
 	Kept             // the handler now owns the frame
 	Repeated         // a duplicate, or no longer wanted
 	Refused          // no room yet
 	Invalid
+	Deferred // no room yet, and the handler will ask for it: see deferral.go
 )
 
 // Handler is a layer above.
@@ -188,6 +193,7 @@ type Transport struct {
 	crowds      crowds
 	delayed     []delay
 	backoffs    []*backoff
+	backoffOf   map[topic]*backoff
 	states      []state
 	counter     uint64 // numbers flights, and orders messages
 	turn        int    // the route that is served first
@@ -210,6 +216,7 @@ func New(cfg Config, now time.Time) *Transport {
 		incarnation: cfg.Rand.Uint64() | 1,
 		peers:       make(map[mesh.Host]*peer),
 		flights:     make(map[uint64]*flight),
+		backoffOf:   make(map[topic]*backoff),
 		born:        now,
 		deadline:    now,
 	}
@@ -251,8 +258,6 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	m.epoch = m.peer.epoch
 	if m.isNotice() {
 		m.peer.notices++
-	} else if m.isRequest() {
-		m.countRequest()
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
 		m.Mode = Direct
@@ -286,8 +291,6 @@ func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
 func (t *Transport) Cancel(m *Message) {
 	if !m.done && m.peer != nil && m.isNotice() {
 		m.peer.notices--
-	} else if !m.done && m.peer != nil && m.isRequest() {
-		m.peer.requests--
 	}
 	m.leaveQueue()
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
@@ -379,6 +382,8 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	switch {
 	case typ == typeAck:
 		return t.acked(now, p, pkt.Payload)
+	case typ == typeWant:
+		verdict = t.takeWanted(now, p, pkt.Payload)
 	case typ < types && t.handlers[typ] != nil:
 		verdict = t.handlers[typ].Deliver(now, from, pkt.Payload, f)
 	case typ != typePing:

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // One part of a host's traffic must not stop another that has nothing wrong with it.
@@ -132,7 +130,6 @@ func TestStreamsThatBeganWithoutAControllerFollowItsFirstPlan(t *testing.T) {
 }
 
 func TestManyDialsToOneHostHoldUpNoneToItsNeighbour(t *testing.T) {
-	known.Issue(t, "waiting-dials-flood-the-link", "the dial took|never came about that the dial")
 	s := begin(t, flawless(2, 1, 2, 2.5e6))
 	s.wait(3 * time.Second)
 	s.slow(s.hostAt[1][0], 125e3)

@@ -21,6 +21,7 @@
 //	history.go, launch.go                one history for each run, and one run for each name
 //	voters.go, operator.go               when a job may wait for relays
 //	losses.go, reasons.go                when it may be lost, or an abort's cause forgotten
+//	shares.go                            a share for all that has a path, beside the nuisances of nuisances.go
 //	settle.go                            promises 3 and 4, and leaks
 //
 // random.go draws a cluster, a workload and faults from a seed, and lasting.go faults that are never mended.

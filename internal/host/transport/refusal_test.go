@@ -40,7 +40,7 @@ func TestChunksThatAreAlwaysRefusedStarveNoOther(t *testing.T) {
 
 func TestEveryFlowGetsAPartOfItsQueue(t *testing.T) {
 	n, body := tabletop.New(t), make([]byte, wire.ChunkSize)
-	n.Hosts[1].Handle(transport.TypeStream, new(inbox))
+	listen(n.Hosts[1])
 	for range 2000 {
 		send(n, "large", transport.Message{Flow: 1, Body: body})
 	}

@@ -50,10 +50,11 @@ var (
 
 // A Forwarder serves one host's tunnels and allowed destinations.
 type Forwarder struct {
-	endpoint *braid.Endpoint
-	allowed  []config.Destination
-	tunnels  []net.Addr
-	log      *slog.Logger
+	endpoint  *braid.Endpoint
+	allowed   []config.Destination
+	tunnels   []net.Addr
+	log       *slog.Logger
+	inquiries *inquiries
 
 	ctx       context.Context
 	stop      context.CancelFunc
@@ -69,7 +70,11 @@ type Forwarder struct {
 
 // Start opens every listener that cfg asks for, and serves them until Close.
 func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*Forwarder, error) {
-	f := &Forwarder{endpoint: endpoint, allowed: cfg.Allow, log: log}
+	inquiries, err := answerInquiries(endpoint)
+	if err != nil {
+		return nil, fmt.Errorf("listen for other forwarders: %w", err)
+	}
+	f := &Forwarder{endpoint: endpoint, allowed: cfg.Allow, log: log, inquiries: inquiries}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.finishing, f.finish = context.WithCancel(f.ctx)
 	// Listen even if nothing is allowed, so that a caller is told why not.
@@ -103,6 +108,7 @@ func (f *Forwarder) Done() <-chan struct{} { return f.finishing.Done() }
 func (f *Forwarder) Close() {
 	f.stop()
 	f.running.Wait()
+	f.inquiries.stop()
 }
 
 // Finish is Close for a process that is about to end. It first gives the endpoint all that programs have written and ended, to
@@ -121,6 +127,7 @@ func (f *Forwarder) Finish(ctx context.Context) error {
 	})()
 	spare := context.AfterFunc(ctx, f.stop)
 	f.running.Wait()
+	f.inquiries.stop()
 	if !spare() {
 		return errors.New("gave up on the data of forwarded connections")
 	}
@@ -188,9 +195,10 @@ func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
 func (f *Forwarder) carry(program *socket, tunnel config.Tunnel) error {
 	program.calls = true
 	defer program.release()
+	defer f.inquiries.enrol(program)()
 	stream, err := f.reach(program, tunnel)
 	if err == nil {
-		return join(f.ctx, f.finishing, program, stream, f.lose)
+		return f.join(program, stream)
 	}
 	program.rescue()    // its end may be behind a full buffer
 	if program.owed() { // one that has not ended learns of this by the reset
@@ -217,13 +225,13 @@ func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, e
 		}
 	})
 	defer stopLooking()
-	stream, err := f.call(ctx, via, tunnel.To)
+	stream, err := f.call(ctx, program, via, tunnel.To)
 	if isUnanswered(err) {
 		f.log.Warn("waiting for the far host's forwarder", "via", tunnel.Via, "err", err)
 	}
 	// None of the program's data has been sent yet. Two forwarders that are both finishing must not wait for each other.
 	for isUnanswered(err) && f.finishing.Err() == nil && drive.Sleep(ctx, redialEvery) == nil {
-		stream, err = f.call(ctx, via, tunnel.To)
+		stream, err = f.call(ctx, program, via, tunnel.To)
 	}
 	stopLooking()
 	if err == nil && ctx.Err() != nil {
@@ -236,13 +244,13 @@ func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, e
 }
 
 // call asks the far forwarder, once, to connect to a destination.
-func (f *Forwarder) call(ctx context.Context, via braid.Addr, to string) (*braid.Conn, error) {
+func (f *Forwarder) call(ctx context.Context, program *socket, via braid.Addr, to string) (*braid.Conn, error) {
 	stream, err := f.endpoint.Dial(ctx, via.String())
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, stream.Abort)()
-	if err := ask(stream, to); err != nil {
+	if program.other, err = ask(stream, message{to, program.own}); err != nil {
 		stream.Abort()
 		return nil, err
 	}
@@ -279,29 +287,31 @@ func (f *Forwarder) watch(ctx context.Context, program *socket, via braid.Addr) 
 func (f *Forwarder) deliver(stream *braid.Conn) error {
 	abort := context.AfterFunc(f.finishing, stream.Abort)
 	defer abort()
-	to, err := readText(stream)
+	request, err := readMessage(stream)
 	if err != nil {
 		stream.Abort()
 		return fmt.Errorf("read the destination: %w", err)
 	}
-	tcp, err := f.dial(f.finishing, stream.RemoteAddr(), to)
+	tcp, err := f.dial(f.finishing, stream.RemoteAddr(), request.text)
 	if err != nil && f.finishing.Err() != nil {
 		stream.Abort() // a refusal would be final, and the next forwarder can connect
 		return err
 	}
 	if err != nil {
-		writeText(stream, err.Error()) // the refusal stands whether or not it is heard
+		writeMessage(stream, message{text: err.Error()}) // the refusal stands whether or not it is heard
 		stream.Close()
 		return err
 	}
 	program := f.adopt(tcp)
 	defer program.release()
-	if err := writeText(stream, ""); err != nil {
+	defer f.inquiries.enrol(program)()
+	program.other = request.contact
+	if err := writeMessage(stream, message{contact: program.own}); err != nil {
 		stream.Abort()
 		return err
 	}
 	abort()
-	return join(f.ctx, f.finishing, program, stream, f.lose)
+	return f.join(program, stream)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

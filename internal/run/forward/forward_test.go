@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -33,16 +34,15 @@ func FuzzText(f *testing.F) {
 	f.Add([]byte("\x00\x07\x01\xffshort"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
-		text, err := readText(r)
+		text, err := readMessage(r)
 		if err != nil {
 			return
 		}
-		var again bytes.Buffer
-		writeText(&again, text)
+		again := wire.Append(nil, wire.Oldest, text)
 		// A newer protocol's message may go on after the text.
 		consumed, size := data[:len(data)-r.Len()], int(data[0])<<8|int(data[1])
-		if len(consumed) != 2+size || !bytes.HasPrefix(consumed[3:], again.Bytes()[3:]) {
-			t.Errorf("read %q from %q", text, consumed)
+		if len(consumed) != 2+size || !bytes.HasPrefix(consumed[3:], again[3:]) {
+			t.Errorf("read %q from %q", text.text, consumed)
 		}
 	})
 }

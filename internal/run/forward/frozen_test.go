@@ -10,6 +10,6 @@ import (
 
 func TestFrozenText(t *testing.T) {
 	var text bytes.Buffer
-	writeText(&text, "store:443")
-	frozen.Check(t, "text", wire.Oldest, wire.Newest, text.Bytes(), func(b []byte) error { _, err := readText(bytes.NewReader(b)); return err })
+	writeMessage(&text, message{"store:443", contact{1 << 15, 7}})
+	frozen.Check(t, "text", wire.Oldest, wire.Newest, text.Bytes(), func(b []byte) error { _, err := readMessage(bytes.NewReader(b)); return err })
 }

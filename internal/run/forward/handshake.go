@@ -7,32 +7,30 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Before any data, each side sends a message of package wire with one text. The near
-// side's is the destination. The far side's is its reason to refuse, or empty once it has connected.
+// Before any data, each side sends a message of package wire with a text and its contact. The near
+// side's text is the destination. The far side's is its reason to refuse, or empty once it has connected.
 // maxMessage leaves room for what later protocols add.
 const maxMessage = 1 << 10
 
-func ask(stream io.ReadWriter, destination string) error {
-	if err := writeText(stream, destination); err != nil {
-		return err
+func ask(stream io.ReadWriter, request message) (contact, error) {
+	if err := writeMessage(stream, request); err != nil {
+		return contact{}, err
 	}
-	refusal, err := readText(stream)
-	if err == nil && refusal != "" {
-		err = errors.New(refusal)
+	answer, err := readMessage(stream)
+	if err == nil && answer.text != "" {
+		err = errors.New(answer.text)
 	}
-	return err
+	return answer.contact, err
 }
 
 type message struct {
-	text string `wire:"exact"`
+	text    string  `wire:"exact"`
+	contact contact `since:"3"`
 }
 
-func writeText(w io.Writer, text string) error {
-	_, err := w.Write(wire.Append(nil, wire.Newest, message{text}))
+func writeMessage(w io.Writer, m message) error {
+	_, err := w.Write(wire.Append(nil, wire.Newest, m))
 	return err
 }
 
-func readText(from io.Reader) (string, error) {
-	m, err := wire.Receive[message](from, maxMessage)
-	return m.text, err
-}
+func readMessage(from io.Reader) (message, error) { return wire.Receive[message](from, maxMessage) }

@@ -16,6 +16,8 @@ import (
 type inbox struct {
 	stream    *braid.Conn
 	finishing context.Context
+	open      context.Context // ends with the clean end or the stream's failure, or when the connection breaks
+	exhaust   context.CancelFunc
 
 	mu      sync.Mutex // held while the stream is read
 	records framing    // of all that was taken from the stream
@@ -28,7 +30,9 @@ func (in *inbox) wake() { in.stream.SetReadDeadline(time.Now().Add(lookEvery)) }
 
 func (in *inbox) Read(p []byte) (int, error) {
 	for {
-		in.lookAhead()
+		if !isClosed(in.looked) {
+			in.lookAhead()
+		}
 		if n, err := in.next(p); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
@@ -47,12 +51,14 @@ func (in *inbox) next(p []byte) (int, error) {
 	return in.take(p)
 }
 
-// lookAhead takes what the stream gives with hardly a gap, once.
+// lookAhead takes what the stream gives with hardly a gap. It is for the goroutine that reads.
 func (in *inbox) lookAhead() {
-	if in.finishing.Err() == nil || isClosed(in.looked) {
+	if in.finishing.Err() == nil {
 		return
 	}
-	defer close(in.looked)
+	if !isClosed(in.looked) {
+		defer close(in.looked)
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	end := time.Now().Add(stallLimit)
@@ -80,5 +86,8 @@ func (in *inbox) shut() (ended bool) {
 func (in *inbox) take(p []byte) (int, error) {
 	n, err := in.stream.Read(p)
 	in.records.follow(p[:n])
+	if in.records.ended || (err != nil && !errors.Is(err, os.ErrDeadlineExceeded)) {
+		in.exhaust()
+	}
 	return n, err
 }

@@ -35,6 +35,17 @@ type (
 // orphaned reports whether the program has closed its socket with data unsent. Nothing on
 // the connection shows that, so it is not known of a program in another network namespace.
 func orphaned(tcp *net.TCPConn) (is, known bool) {
+	program, known := lookUp(tcp)
+	return known && program.closing() && program.Inode == 0, known
+}
+
+// closing reports whether a socket's end has yet to be acknowledged.
+func (a socketAnswer) closing() bool {
+	return a.State == unix.BPF_TCP_FIN_WAIT1 || a.State == unix.BPF_TCP_LAST_ACK || a.State == unix.BPF_TCP_CLOSING
+}
+
+// lookUp asks the kernel about the program's end of a connection.
+func lookUp(tcp *net.TCPConn) (answer socketAnswer, known bool) {
 	program, forwarder := tcp.RemoteAddr().(*net.TCPAddr).AddrPort(), tcp.LocalAddr().(*net.TCPAddr).AddrPort()
 	question := socketQuestion{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Cookie: [2]int32{-1, -1}}}
 	question.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(question)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
@@ -48,20 +59,18 @@ func orphaned(tcp *net.TCPConn) (is, known bool) {
 
 	kernel, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return false, false
+		return answer, false
 	}
 	defer unix.Close(kernel)
 	message, _ := binary.Append(nil, binary.NativeEndian, question) // neither this nor Decode fails for a fixed size
 	if _, err := unix.Write(kernel, message); err != nil {
-		return false, false
+		return answer, false
 	}
-	var answer socketAnswer
 	message = make([]byte, binary.Size(answer))
 	if _, err := unix.Read(kernel, message); err != nil {
-		return false, false
+		return answer, false
 	}
 	_, _ = binary.Decode(message, binary.NativeEndian, &answer)
-	closing := answer.State == unix.BPF_TCP_FIN_WAIT1 || answer.State == unix.BPF_TCP_LAST_ACK || answer.State == unix.BPF_TCP_CLOSING
 	known = answer.Type == unix.SOCK_DIAG_BY_FAMILY && answer.State != unix.BPF_TCP_LISTEN // it falls back on a listener of that port
-	return known && closing && answer.Inode == 0, known
+	return answer, known
 }

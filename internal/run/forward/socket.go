@@ -45,6 +45,7 @@ type socket struct {
 
 	unwritable atomic.Bool
 	unreadable atomic.Bool
+	forsaken   atomic.Bool // a stopping forwarder has found it open, and carries no more of it
 	draining   atomic.Bool
 	drained    int           // bytes, since then
 	starved    time.Duration // and how long reads have waited for them
@@ -53,6 +54,8 @@ type socket struct {
 	calls     bool      // it is a tunnel's client, and nobody who asked for its data would see the reset
 	probed    time.Time // since when keep-alives have asked after it
 	unsure    bool      // it may have closed, with data still in its own kernel
+
+	own, other contact // of this end and the far one
 
 	early   bytes.Buffer // see readAhead
 	outcome error        // what follows that

@@ -35,9 +35,10 @@ var (
 // So a failure in one direction does not stop the other. A server that answers
 // and closes before an upload ends breaks the upload, and its answer still arrives.
 type splice struct {
-	socket *socket
-	stream *braid.Conn
-	inbox  *inbox
+	socket    *socket
+	stream    *braid.Conn
+	inbox     *inbox
+	inquiries *inquiries
 
 	programEnded atomic.Bool   // it has cleanly ended what it writes
 	received     chan struct{} // closed once nothing more will be written to the program
@@ -48,15 +49,16 @@ type splice struct {
 	lose      func(why error)
 }
 
-// join copies both ways until both have ended, or ctx does. It closes both connections.
-// Once finishing ends, it only carries what either program has written already, if its clean end follows.
+// join copies both ways until both have ended, or the forwarder is closed. It closes both connections.
+// Once that is finishing, it only carries what either program has written already, if its clean end follows.
 // If that then cannot be sent, it calls lose.
-func join(ctx, finishing context.Context, program *socket, stream *braid.Conn, lose func(why error)) error {
-	tcp := program.TCPConn
-	s := &splice{socket: program, stream: stream, finishing: finishing, lose: lose, received: make(chan struct{})}
+func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
+	tcp, ctx, finishing, lose := program.TCPConn, f.ctx, f.finishing, f.lose
+	s := &splice{socket: program, stream: stream, finishing: finishing, lose: lose, inquiries: f.inquiries, received: make(chan struct{})}
 	s.inbox = &inbox{stream: stream, finishing: finishing, looked: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
+	s.inbox.open, s.inbox.exhaust = context.WithCancel(s.ctx)
 	spare := context.AfterFunc(ctx, func() {
 		tcp.Close()
 		stream.Abort()
@@ -96,6 +98,7 @@ func (s *splice) send() {
 		if s.socket.unsure {
 			s.lose(errUnsure)
 		}
+		s.socket.forsaken.Store(true)
 		s.stopReceiving()
 		s.stream.Abandon()
 		return
@@ -132,9 +135,17 @@ func (s *splice) stopReceiving() {
 	case <-s.received:
 	case <-s.ctx.Done():
 	case <-s.inbox.looked:
+		s.awaitEnd()
 		if !s.inbox.shut() {
 			s.fail(errStopping)
 		}
+	}
+}
+
+// awaitEnd returns when the stream has no more to give, or the other program is found not to have ended.
+func (s *splice) awaitEnd() {
+	if open := s.inbox.open; open.Err() == nil && s.inquiries.willEnd(open, s.stream.RemoteAddr(), s.socket.other) {
+		<-open.Done()
 	}
 }
 

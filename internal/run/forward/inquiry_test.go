@@ -1,0 +1,144 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/config"
+)
+
+// slowWayTo returns an address that leads to another, and passes on at most 200 kB a second.
+func slowWayTo(t *testing.T, addr string) string {
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { ln.Close() })
+	pass := func(to, from net.Conn) {
+		defer to.Close()
+		io.Copy(to, readerFunc(func(p []byte) (int, error) {
+			time.Sleep(10 * time.Millisecond)
+			return from.Read(p[:2000])
+		}))
+	}
+	go func() {
+		for caller, err := ln.Accept(); err == nil; caller, err = ln.Accept() {
+			if called, err := net.Dial("tcp", addr); err == nil {
+				go pass(called, caller)
+				go pass(caller, called)
+			}
+		}
+	}()
+	return ln.Addr().String()
+}
+
+// side is one end of a forwarded connection.
+type side struct {
+	*Forwarder
+	host    *braid.Endpoint
+	program *net.TCPConn
+}
+
+// stop is what a process does when it is told to.
+func (s side) stop(ctx context.Context) <-chan error {
+	done := make(chan error, 1)
+	go func() { done <- errors.Join(s.Finish(ctx), s.host.Shutdown(ctx, time.Hour)) }()
+	return done
+}
+
+// slowSize takes a slow connection over seven seconds.
+const slowSize = 3 << 19
+
+func slowConnection(t *testing.T) (near, far side) {
+	t.Parallel()
+	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr) })
+	server := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	to := server.Addr().String()
+	far.Forwarder = must(Start(far.host, config.Forward{Allow: []config.Destination{{To: to}}}, quiet))
+	near.Forwarder = must(Start(near.host, config.Forward{Tunnels: []config.Tunnel{{Listen: "127.0.0.1:0", Via: "east/1", To: to}}}, quiet))
+	near.program = must(net.Dial("tcp", near.Tunnels()[0].String())).(*net.TCPConn)
+	far.program = must(server.Accept()).(*net.TCPConn)
+	t.Cleanup(func() {
+		for _, s := range []side{near, far} {
+			s.program.Close()
+			s.Close()
+		}
+	})
+	must(near.program.Write([]byte("x")))
+	must(far.program.Read(make([]byte, 1)))
+	return near, far
+}
+
+func TestAStoppingForwarderWaitsForAnUploadThatHasEndedOnASlowLink(t *testing.T) {
+	for name, test := range map[string]struct{ download, halfClose, bothStop bool }{
+		"closed":      {},
+		"half-closed": {halfClose: true},
+		"both stop":   {bothStop: true},
+		"a download":  {download: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			writer, reader := slowConnection(t)
+			if test.download {
+				writer, reader = reader, writer
+			}
+			must(writer.program.Write(make([]byte, slowSize)))
+			if test.halfClose {
+				writer.program.CloseWrite()
+			} else {
+				writer.program.Close()
+			}
+			var writerStopped <-chan error
+			if test.bothStop {
+				writerStopped = writer.stop(t.Context())
+			}
+			readerStopped := reader.stop(t.Context())
+			if got, err := io.ReadAll(reader.program); err != nil || len(got) != slowSize {
+				t.Fatalf("the upload was cut after %d bytes of %d, with %v", len(got), slowSize, err)
+			}
+			if !test.bothStop {
+				writerStopped = writer.stop(t.Context())
+			}
+			if err := errors.Join(<-readerStopped, <-writerStopped); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAStoppingForwarderWaitsForNoReaderOfAnUploadThatWasReset(t *testing.T) {
+	near, far := slowConnection(t)
+	far.program.SetReadBuffer(1)
+	far.inquiries.programs.Range(func(_, program any) bool { return program.(*socket).SetWriteBuffer(1) == nil })
+	must(near.program.Write(make([]byte, slowSize)))
+	near.program.SetLinger(0)
+	near.program.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := <-far.stop(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoStoppingForwardersDoNotWaitForEachOther(t *testing.T) {
+	near, far := slowConnection(t)
+	ctx, cancel := context.WithTimeout(t.Context(), remoteLimit)
+	defer cancel()
+	first, second := near.stop(ctx), far.stop(ctx)
+	if err := errors.Join(<-first, <-second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAProgramThatEndsAfterItWasGivenUpIsNotAwaited(t *testing.T) {
+	program, s := drainedElsewhere(t)
+	program.Close()
+	s.Read(make([]byte, 1))
+	before := s.standing()
+	s.forsaken.Store(true)
+	if after := s.standing(); before != nothingMore || after != stillOpen {
+		t.Errorf("the answer was %d, and is now %d", before, after)
+	}
+}

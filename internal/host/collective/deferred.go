@@ -2,6 +2,7 @@ package collective
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxDeferred bounds the tickets. Further messages are refused, and their senders try again by themselves.
 	maxDeferred = 1 << 20
+	// wantDelay lets one packet ask for many operations' messages.
+	wantDelay = 2 * time.Millisecond
 	// reviewEvery is how often it looks for operations that will never begin.
 	reviewEvery = 250 * time.Millisecond
 )
@@ -25,6 +28,14 @@ type deferrals struct {
 	count     int
 	overdrawn int // the memory that wantOldest has asked for, beyond what came free
 	reviewed  time.Time
+	asking    []*asking
+}
+
+// asking is what this host wants again of one step.
+type asking struct {
+	step jobOp // its first operation
+	due  []transport.Ticket
+	sent []*transport.Message
 }
 
 type jobOp struct {
@@ -88,30 +99,54 @@ func (e *Engine) wantOne(now time.Time, place *list.Element) (memory int) {
 		all.byAge.Remove(place)
 		delete(all.byOp, d.jobOp)
 	}
-	e.transport.Want(now, m.ticket)
+	e.want(now, d.jobOp, m.ticket)
 	return m.memory
 }
 
-// tickDeferred asks for the messages that are no longer early, so that they get the verdict that they now deserve.
-func (e *Engine) tickDeferred(now time.Time) {
-	if now.Sub(e.deferred.reviewed) < reviewEvery {
-		return
+// want notes a ticket for the next tick, when it goes with the others of its step.
+func (e *Engine) want(now time.Time, op jobOp, ticket transport.Ticket) {
+	all := &e.deferred
+	op.group, op.index = 0, 0
+	i := slices.IndexFunc(all.asking, func(a *asking) bool { return a.step == op })
+	if i < 0 {
+		i, all.asking = len(all.asking), append(all.asking, &asking{step: op})
 	}
-	e.deferred.reviewed = now
+	all.asking[i].due = append(all.asking[i].due, ticket)
+	e.transport.TickBy(now.Add(wantDelay))
+}
+
+func (e *Engine) tickDeferred(now time.Time) {
+	all := &e.deferred
+	if now.Sub(all.reviewed) >= reviewEvery {
+		all.reviewed = now
+		e.reviewDeferred(now)
+	}
+	all.asking = slices.DeleteFunc(all.asking, func(a *asking) bool {
+		if !a.step.over() {
+			a.due, a.sent = nil, append(a.sent, e.transport.Want(now, a.due)...)
+			return false
+		}
+		for _, m := range a.sent { // the senders drop theirs as they learn of that, and may never answer
+			e.transport.Cancel(m)
+		}
+		return true
+	})
+}
+
+// reviewDeferred asks for the messages that are no longer early, so that they get the verdict that they now deserve.
+func (e *Engine) reviewDeferred(now time.Time) {
 	for place := e.deferred.byAge.Front(); place != nil; {
 		op := place.Value.(*deferral).jobOp
 		place = place.Next()
-		if e.job(op.job.id) != op.job || !op.job.mayBegin(op.opName) {
+		if s := op.job.step; op.over() || (s != nil && s.number == op.step && (s.detached || s.sealed || s.op(op.opName) != nil)) {
 			e.wantOp(now, op)
 		}
 	}
 }
 
-// mayBegin reports whether an operation whose messages were early is still to come.
-func (j *Job) mayBegin(name opName) bool {
-	if s := j.step; s != nil && s.number == name.step && (s.detached || s.sealed || s.op(name) != nil) {
-		return false
-	}
-	view, ok := j.ledger.View()
-	return ok && name.view == view && name.step >= j.ledger.Next()
+// over reports whether this host has done with an operation's step.
+func (op jobOp) over() bool {
+	j := op.job
+	view, _ := j.ledger.View()
+	return j.engine.job(j.id) != j || j.ledger.Err() != nil || op.view != view || op.step < j.ledger.Next()
 }

@@ -25,7 +25,6 @@ type acks struct {
 	owed      []byte
 	echoes    []byte // the numbers of the last messages accepted
 	echoUntil time.Time
-	wanted    []uint64 // see deferral.go
 }
 
 // What an acknowledgement says of its message.
@@ -35,17 +34,12 @@ const (
 	ackDeferred
 )
 
-// answerSoon is called before anything is added to what a peer is owed.
-func (t *Transport) answerSoon(now time.Time, p *peer) {
-	if len(p.acks.owed)+len(p.acks.wanted) == 0 {
+func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, verdict Verdict) {
+	a := &p.acks
+	if len(a.owed) == 0 {
 		t.acking = append(t.acking, p)
 		t.TickBy(now.Add(ackDelay))
 	}
-}
-
-func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, verdict Verdict) {
-	a := &p.acks
-	t.answerSoon(now, p)
 	answer := byte(ackAccepted)
 	switch verdict {
 	case Refused:

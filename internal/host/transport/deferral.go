@@ -29,19 +29,26 @@ func (t *Transport) Defer(from mesh.Host, f *wire.Frame) (Ticket, bool) {
 	return Ticket{p, p.epoch, pkt.Number}, p.protocol >= 3
 }
 
-// Want asks for a deferred message to be sent again.
-func (t *Transport) Want(now time.Time, ticket Ticket) {
-	if p := ticket.peer; ticket.epoch == p.epoch {
-		t.answerSoon(now, p)
-		p.acks.wanted = append(p.acks.wanted, ticket.number)
+// Want asks for deferred messages to be sent again. It returns the messages that ask, for the caller to cancel if they are no longer needed.
+func (t *Transport) Want(now time.Time, tickets []Ticket) (asking []*Message) {
+	var peers []*peer
+	numbers := make(map[*peer][]uint64)
+	for _, ticket := range tickets {
+		if p := ticket.peer; ticket.epoch == p.epoch {
+			if numbers[p] == nil {
+				peers = append(peers, p)
+			}
+			numbers[p] = append(numbers[p], ticket.number)
+		}
 	}
-}
-
-func (t *Transport) sendWanted(now time.Time, p *peer) {
-	for numbers := range slices.Chunk(p.acks.wanted, maxWanted) {
-		t.Send(now, &Message{To: p.host, Type: typeWant, Head: wire.Append(nil, p.protocol, numbers)})
+	for _, p := range peers {
+		for some := range slices.Chunk(numbers[p], maxWanted) {
+			m := &Message{To: p.host, Type: typeWant, Head: wire.Append(nil, p.protocol, some)}
+			t.Send(now, m)
+			asking = append(asking, m)
+		}
 	}
-	p.acks.wanted = nil
+	return asking
 }
 
 // deferred hears that a peer will ask for a flight's message. One that has been taken for lost goes again all the same.

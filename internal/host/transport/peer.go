@@ -231,7 +231,6 @@ func (t *Transport) tickPeers(now time.Time) {
 	const eagerHellos = 25 // after which a peer that is not needed yet is asked less often
 	for _, p := range t.acking {
 		t.sendAcks(now, p)
-		t.sendWanted(now, p)
 	}
 	t.acking = t.acking[:0]
 	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {

@@ -36,7 +36,8 @@ type CopyOptions struct {
 	Progress func(target int, held, size int64)
 }
 
-// Copy sends a file or a folder of fsys to hosts that [Endpoint.Offer] a folder, as background traffic. It returns nil once every target has an exact copy,
+// Copy sends a file or a folder of fsys to hosts that [Endpoint.Offer] a folder, as background traffic, with half the usual share if several sites receive.
+// It returns nil once every target has an exact copy,
 // synced to its disk. Otherwise its error names each target that may have none, and why; the others have theirs.
 //
 // A file appears whole or not at all, and replaces one of its name. So does a new folder. A folder that exists gets all the files or none, and keeps its others.

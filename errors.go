@@ -11,8 +11,8 @@ import (
 
 // Errors of jobs. Test for them with [errors.Is].
 var (
-	// ErrJobLost means that so many hosts restarted that nobody can tell how the
-	// last step ended. The job must start again from a checkpoint. It is also the end
+	// ErrJobLost means that so many hosts restarted, or relays lost their disks, that nobody can tell
+	// how the last step ended. docs/promises.md says how many. The job must start again from a checkpoint. It is also the end
 	// of an elastic job that was founded beside an older one of the same name.
 	ErrJobLost = commit.ErrLost
 	// ErrJobEnded is the case of [ErrJobLost] in which nothing went wrong: the members of an elastic job

@@ -99,7 +99,7 @@ type JobConfig struct {
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool
-	// Grace, if not zero, is how long a step of an elastic job waits for a late site, once MinSites have sealed it or wait for
+	// Grace, if not zero, is how long a step of an elastic job waits for a late site, once MinSites, and at least two, have sealed it or wait for
 	// a result. It then commits without that site's inputs. The site keeps its state and is given the results, so for its caller
 	// the step commits too, and [Step.Members] lacks it. It gains all of a long delay but the grace and the time to fetch one result (journal/grace.md).
 	// It is off because it changes what is trained. Turn it on when sites are now and then later than a step's sync takes.

@@ -114,6 +114,7 @@ def new_config(args, folder):
     config.dump_folder, config.tokenizer, config.dataloader = folder, Bytes.Config(), Manual.Config()
     config.training.steps, config.training.num_tokens_per_microbatch_per_dp_rank = args.steps, 2 * CONTEXT
     config.training.disable_cuda_graphs = True  # a graph cannot hold a call to Braid
+    config.comm.train_timeout_seconds = 1800  # its default ends the run after an outage of 100 s
     config.training.mixed_precision_param = "bfloat16" if torch.cuda.is_available() else "float32"
     config.debug.seed = 0
     if args.checkpoints:

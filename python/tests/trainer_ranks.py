@@ -1,6 +1,7 @@
 """What each rank of test_trainers.py runs where a trainer could end with different models: trainer_ranks.py CASE FOLDER."""
 
 import os
+import shutil
 import sys
 
 import pytest
@@ -35,6 +36,14 @@ def new_trainer(folder, callbacks=(), **options):
     return Trainer(Net(), arguments, train_dataset=rows(), eval_dataset=rows(-1), callbacks=list(callbacks))
 
 
+def copy_onto_the_other_site(source, folder):
+    """As `braid cp` would: the files that only the target has stay."""
+    dist.barrier()
+    if source != SITE:
+        shutil.copytree(f"../{source}/{folder}", folder, dirs_exist_ok=True)
+    dist.barrier()
+
+
 def huggingface():
     from transformers import TrainerCallback
 
@@ -45,6 +54,11 @@ def huggingface():
 
     with pytest.raises(braid.DivergedError, match="global_step"):
         new_trainer("resumed").train(None if IS_WEST else "early/checkpoint-2")
+
+    (whole := new_trainer("whole")).train()
+    copy_onto_the_other_site("east", "whole/checkpoint-2")
+    (resumed := new_trainer("resumed")).train("whole/checkpoint-2")
+    assert torch.equal(resumed.model.weight, whole.model.weight)
 
     class Drift(TrainerCallback):
         def on_step_end(self, args, state, control, model, **unused):
@@ -79,7 +93,20 @@ def deepspeed():
         config = {"train_micro_batch_size_per_gpu": 64, "zero_optimization": zero}
         return deepspeed.initialize(model=model, optimizer=torch.optim.AdamW(model.parameters()), config=config)[0]
 
+    def train(engine):
+        for _ in range(3):
+            engine.backward(loss := engine(INPUTS, INPUTS[:, :1] + IS_WEST)["loss"])
+            engine.step()
+        return loss.item()
+
     deepspeed.init_distributed("braid")
+    for stage in 2, 3:
+        train(whole := new_engine(stage, Net()))
+        whole.save_checkpoint(folder := f"stage{stage}")
+        for source in "east", "west":
+            copy_onto_the_other_site(source, folder)
+        (resumed := new_engine(stage, Net())).load_checkpoint(folder)
+        assert train(resumed) == train(whole)
     for stage, what in (0, "bias"), (1, "bias"), (3, "global_steps"):
         engine = new_engine(stage, Net())
         engine.module.bias.data += IS_WEST

@@ -122,4 +122,13 @@ On e0ea9fd4, idle, three runs. `busy` is of 27b81527, whose credit is the same a
 
 On 2bbe0349, alternated with 9d5efc6 on an idle machine, `--shapes lane` gave 21.4, 5.7 and 23.0 Gbit/s, against 6.3, 5.9 and 6.9.
 In the slow run the relays spent 1.4 CPU-seconds a GB, and in the others 3.9 and 4.1. So nothing was short of CPU.
-Our guess is that a process which naps stays under the load at which it would get a second processor, and so goes on napping. That is not shown, and nothing was changed.
+Our guess is that a process which naps stays under the load at which it would get a second processor, and so goes on napping.
+
+Later runs on an idle machine bear that out, though they are few. Each was followed by one with `GOMAXPROCS=32`, which turns the governor off. Nothing was changed.
+
+| Gbit/s | By default | With `GOMAXPROCS=32` |
+| --- | --- | --- |
+| ba4460d8 | 23.3, 22.3, 24.0, **11.9, 7.1** | 22.0, 22.1, 21.4, 22.1, 22.0 |
+| 71b1a0ed | 23.9, 23.9, 24.0, 23.8, 21.7 | 20.9, 22.4, 21.8, 21.7, 21.3 |
+
+The two slow runs again spent less: 3.3 and 2.2 CPU-seconds a GB, for 4.0.

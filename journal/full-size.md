@@ -65,7 +65,7 @@ lead. The misses are the time that the step itself then took on full machines. W
 
 Over two steps, the busiest relay of each site sent 1.2 to 1.6 times what its median one did, and the idlest 0.4 to 0.7 times.
 
-**Left unfixed: a host whose own network is full makes it worse.** Its credit comes from the lanes, and says nothing of the way to them. Under BBR, 160 connections overflowed a machine's
+**A host whose own network is full made it worse** ([one cause](bugs/full-host-makes-it-worse.md) has since been fixed). Its credit comes from the lanes, and says nothing of the way to them. Under BBR, 160 connections overflowed a machine's
 queue, and one such machine sent for 20 s, more than twice its share of bytes. We suspect chunks timing out on their way to a relay, but did not count them. Connections inside a site now leave BBR by
 themselves (`internal/sys/lan/port.go`). On these machines only the system-wide setting was tried; in the lab it makes no difference (2.65, 2.68 and 2.72 s, against 2.68, 2.66 and 2.65).
 

@@ -37,7 +37,7 @@ type Outlet struct {
 	queues  [wire.Classes]fifo.Queue[entry]
 	memory  [wire.Classes]int // of the queued frames' buffers
 	queued  int               // bytes of chunks
-	favour  int               // bytes of collectives that may go before the next of bulk
+	favour  int               // bytes of collectives that may go before the next of bulk; negative if more have gone
 	senders int
 
 	sidings     [wire.Classes]siding
@@ -196,10 +196,13 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 		f = o.pop(now, wire.Control)
 	case collective && (o.favour > 0 || !bulk):
 		f = o.take(now, wire.Collective)
-		o.favour = max(o.favour-len(f.B), 0)
+		o.favour -= len(f.B)
+		if !bulk {
+			o.favour = max(o.favour, 0)
+		}
 	default:
 		f = o.take(now, wire.Bulk)
-		o.favour = collectiveWeight * len(f.B)
+		o.favour = min(o.favour, 0) + collectiveWeight*len(f.B)
 	}
 	o.relay.stats.Sent[o.to] += uint64(len(f.B))
 	return f
@@ -311,14 +314,23 @@ func (o *Outlet) tick(now time.Time) {
 		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
 			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
 		}
-		for q.Len() > 1 && now.Sub(q.At(0).since) > limit {
-			if class != wire.Control { // the oldest chunk keeps its place, or a slow lane would carry a stream backwards
-				if now.Sub(q.At(1).since) <= limit {
-					break
-				}
-				*q.At(0), *q.At(1) = *q.At(1), *q.At(0)
+		for i := o.kept(class); q.Len() > max(i, 1) && now.Sub(q.At(i).since) > limit; i = o.kept(class) {
+			for ; i > 0; i-- {
+				*q.At(i), *q.At(i - 1) = *q.At(i - 1), *q.At(i)
 			}
 			o.relay.drop(now, o.pop(now, class), Congested)
 		}
 	}
+}
+
+// kept returns how many of a class's oldest frames keep their places, however long they wait. One chunk does, or a slow lane would carry a stream
+// backwards. So does another host's that has been sent again, or it would never get past a host that always has two waiting.
+func (o *Outlet) kept(class wire.Class) int {
+	switch q := &o.queues[class]; {
+	case class == wire.Control:
+		return 0
+	case q.Len() > 1 && q.At(1).client != nil && q.At(1).client != q.At(0).client && q.At(1).frame.Has(wire.Again):
+		return 2
+	}
+	return 1
 }

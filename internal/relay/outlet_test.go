@@ -74,3 +74,24 @@ func TestAChunkThatACrawlingLaneGivesBackGoesToItsSource(t *testing.T) {
 		t.Errorf("it bounced %d, and holds %d bytes", bounced, o.queued)
 	}
 }
+
+func TestSmallChunksOfStreamsGetTheirShareBesideCollectives(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	o := New(Config{Sites: 2, Relays: []uint8{0}, LaneRate: 1e6, Desk: newDesk(0, 0)}, now).outlets[1]
+	o.Report(now, lane.State{Up: true})
+	sizes := [wire.Classes]int{wire.Collective: wire.ChunkSize, wire.Bulk: 100}
+	offer := func(class wire.Class) {
+		o.push(now, wire.With(wire.Header{Kind: wire.KindPacket, Class: class, Route: []mesh.Site{0, 1}}, make([]byte, sizes[class])), nil)
+	}
+	offer(wire.Collective)
+	offer(wire.Bulk)
+	var sent [wire.Classes]int
+	for sent[wire.Collective] < 100*wire.ChunkSize {
+		f := o.Next(now, false)
+		sent[f.Class()] += len(f.B)
+		offer(f.Class())
+	}
+	if ratio := sent[wire.Collective] / sent[wire.Bulk]; ratio < collectiveWeight-1 || ratio > collectiveWeight {
+		t.Errorf("%d bytes of collectives went for each of streams", ratio)
+	}
+}

@@ -81,9 +81,8 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	if m.Class != wire.Control {
 		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
 		m.peer.inFlight += m.size
-	} else if m.isRequest() {
-		t.routes[m.To.Site].requests++
-		m.peer.requests.inFlight++
+	} else {
+		t.countControl(m, 1)
 	}
 	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
@@ -112,9 +111,8 @@ func (t *Transport) land(f *flight) bool {
 	if f.message.Class != wire.Control {
 		f.path.inFlight -= f.message.size
 		f.message.peer.inFlight -= f.message.size
-	} else if f.message.isRequest() {
-		t.routes[f.message.To.Site].requests--
-		f.message.peer.requests.inFlight--
+	} else {
+		t.countControl(f.message, -1)
 	}
 	return true
 }
@@ -154,6 +152,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
 		f.path.adjustPace(now, f, wait)
+		t.widen(now, p, m.size)
 		t.accepted(now, m)
 	}
 	for range echoes { // these are late, and say nothing of the round trip

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -8,24 +9,57 @@ import (
 
 // Credit and windows say nothing of the way from the last relay to its host. Once chunks wait there for mostLag, more would only
 // lengthen that queue, or cross the link to be bounced. So such a peer gets the least window, which binds even hurried chunks.
-const mostLag = time.Second
+// That grows only by what the peer takes. Were it lifted at once, a second of the link's rate would be queued again before the table showed it.
+const (
+	mostLag = time.Second
+	// A peer that has kept up for lagLife has no window.
+	lagLife = time.Minute
+)
 
-func (t *Transport) lags(p *peer) bool { return t.Access.Table.Lag(p.host).Wait >= mostLag }
+// lagWindow is a peer's. The zero value holds nothing back.
+type lagWindow struct {
+	bytes int
+	until time.Time
+}
 
-// holdBack sets a chunk aside if its peer lags and has its window full, and reports whether it did.
+// roomAt returns how many more bytes of chunks a peer may have in flight.
+func (t *Transport) roomAt(now time.Time, p *peer) int {
+	if t.Access.Table.Lag(p.host).Wait >= mostLag {
+		p.window = lagWindow{minWindow, now.Add(lagLife)}
+	}
+	if !now.Before(p.window.until) {
+		return math.MaxInt
+	}
+	return p.window.bytes - p.inFlight
+}
+
+// widen hears that a peer has taken a chunk.
+func (t *Transport) widen(now time.Time, p *peer, size int) {
+	switch {
+	case !now.Before(p.window.until):
+	case t.Access.Table.Lag(p.host).Wait < mostLag/2:
+		p.window.bytes += size
+	default:
+		p.window.until = now.Add(lagLife)
+	}
+}
+
+// holdBack sets a chunk aside if its peer's window is full, and reports whether it did.
 func (t *Transport) holdBack(now time.Time, m *Message) bool {
-	p := m.peer
-	if m.Class == wire.Control || p.inFlight < minWindow || !t.lags(p) {
+	if m.Class == wire.Control || t.roomAt(now, m.peer) > 0 {
 		return false
 	}
-	p.held.add(m)
-	t.attend(now, p)
+	m.peer.held.add(m)
+	t.attend(now, m.peer)
 	return true
 }
 
 // releaseHeld queues again as many of the chunks that were set aside as the peer has room for.
 func (t *Transport) releaseHeld(now time.Time, p *peer) {
-	for room := minWindow - p.inFlight; p.held.Len() > 0 && (room > 0 || !t.lags(p)); {
+	if p.held.Len() == 0 {
+		return
+	}
+	for room := t.roomAt(now, p); p.held.Len() > 0 && room > 0; {
 		m := p.held.inTurn()
 		room -= m.size
 		t.enqueue(now, m)

@@ -52,9 +52,10 @@ type peer struct {
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
-	held         queue // while it lags: see lag.go
+	held         queue // while its window is full: see lag.go
 	inFlight     int   // bytes of chunks
-	requests     requests
+	window       lagWindow
+	control      [controlKinds]controlQueue
 	acks         acks
 	ways         scouting
 }

@@ -27,9 +27,8 @@ type route struct {
 	pass   float64 // the weighted round robin's clock
 
 	yield      yield
-	requests   int     // in flight
-	asked      []*peer // those with requests that are queued or in flight
-	mostRelays int     // that the site's row has listed
+	control    [controlKinds]controlWindow
+	mostRelays int // that the site's row has listed
 
 	stale    bool
 	shortest *path   // nil if the site cannot be reached
@@ -46,8 +45,8 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 	case !m.peer.ready():
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
-	case m.isRequest():
-		t.routes[m.To.Site].addRequest(m)
+	case m.Class == wire.Control:
+		t.addControl(m)
 		t.dirty = true
 	default:
 		t.routes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)
@@ -57,6 +56,7 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 
 // serve sends one message of each of a route's queues, and reports whether it moved any.
 func (t *Transport) serve(now time.Time, r *route) (moved bool) {
+	moved = t.serveControl(now, r)
 	for _, overdue := range [...]bool{true, false} {
 		for class := range r.queues {
 			for mode := range r.queues[class] {
@@ -66,7 +66,7 @@ func (t *Transport) serve(now time.Time, r *route) (moved bool) {
 			}
 		}
 	}
-	return t.serveRequests(now, r) || moved
+	return moved
 }
 
 func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
@@ -81,8 +81,8 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 	choose := t.choose
 	if m.Background {
 		choose = t.chooseBackground
-	} else if m.isRequest() {
-		choose = t.chooseForRequest
+	} else if m.Class == wire.Control {
+		choose = t.chooseForControl
 	}
 	w := choose(now, t.route(now, r.to), q)
 	if w.relay == nil {

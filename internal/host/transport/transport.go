@@ -81,7 +81,7 @@ type Message struct {
 	Everywhere bool
 	// Avoid is the sites that a detour should not pass through. The shortest path may, and so may a message that keeps failing.
 	Avoid mesh.SiteSet
-	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and request.go.
+	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and control.go.
 	Topic uint64
 	// Flow, if not 0, is shared by chunks that together are sure of a part of their queue, whatever the others' priorities: see queue.go.
 	Flow uint64

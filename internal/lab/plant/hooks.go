@@ -34,6 +34,9 @@ var hooks = []hook{
 			t = schedule.Star(t.Root, len(j.sites))
 		}
 		`},
+	{file: "host/transport/queue.go", at: "if l.overtaking > mostOvertaking*l.first.size", after: " && !plant.On(plant.BarePriorities)"},
+	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
+	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
 	{file: "host/collective/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]message"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
 	{file: "host/collective/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},

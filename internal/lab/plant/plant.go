@@ -35,6 +35,11 @@ const (
 	ShortGrace Bug = "short-grace" // a late site gets a tenth of its grace
 	LateFetch  Bug = "late-fetch"  // a late site loses its state
 
+	// Where one part of the traffic can stop another.
+	BarePriorities Bug = "bare-priorities" // nothing bounds how long a message is overtaken
+	BusyStalls     Bug = "busy-stalls"     // a stream that is not read counts as work for its link
+	BlindRetries   Bug = "blind-retries"   // early chunks are refused, and not deferred
+
 	// Where old processes wake.
 	StaleView    Bug = "stale-view"    // relays go back to an old view, which so gets a second successor
 	NoFence      Bug = "no-fence"      // founders do not end the last run

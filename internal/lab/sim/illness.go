@@ -96,12 +96,19 @@ type waitingFrame struct {
 	since time.Duration
 }
 
-// pump passes the frames that wait through slow networks one at a time, control frames first.
+// pump passes the frames that wait through slow networks one at a time, control frames first, and the classes of chunks in turn.
 func (p *pipe) pump() {
 	w := p.from.world
-	for i := range p.waiting {
+	order := [...]wire.Class{wire.Control, wire.Collective, wire.Bulk}
+	if p.bulksTurn {
+		order[1], order[2] = order[2], order[1]
+	}
+	for _, i := range order {
 		if p.waiting[i].Len() == 0 {
 			continue
+		}
+		if i != wire.Control {
+			p.bulksTurn = i == wire.Collective
 		}
 		f := p.waiting[i].Pop().frame
 		wait := w.throughCards(p.from.machine, p.to.machine, len(f.B))
@@ -144,10 +151,12 @@ func (p *pipe) TakeLosses() (delivered, resent int) {
 
 // Backlog implements access.Gauged.
 func (p *pipe) Backlog() (wait time.Duration, choked bool) {
-	if chunks := &p.waiting[1]; chunks.Len() > 0 {
-		return p.from.world.now - chunks.At(0).since + p.cardWait, true
+	for _, chunks := range p.waiting[1:] {
+		if chunks.Len() > 0 {
+			wait, choked = max(wait, p.from.world.now-chunks.At(0).since), true
+		}
 	}
-	return p.cardWait, false
+	return wait + p.cardWait, choked
 }
 
 // randomIllness comes on top of a run's other faults, in one run of three.

@@ -37,7 +37,8 @@ type pipe struct {
 	arrive   func()
 
 	// These serve illness.go.
-	waiting           [2]fifo.Queue[waitingFrame] // control frames, and chunks
+	waiting           [wire.Classes]fifo.Queue[waitingFrame]
+	bulksTurn         bool
 	pumping           bool
 	cardWait          time.Duration
 	delivered, resent int // packets
@@ -71,7 +72,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 		p.transmit(f, 0)
 		return true
 	}
-	p.waiting[min(f.Class(), 1)].Push(waitingFrame{f, w.now})
+	p.waiting[f.Class()].Push(waitingFrame{f, w.now})
 	if !p.pumping {
 		p.pump()
 	}

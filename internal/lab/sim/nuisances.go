@@ -10,15 +10,16 @@ import (
 // A nuisance is traffic that a right program may cause, and that must not stop any other.
 
 // allow gives a nuisance the time to send so many bytes before it is stuck.
-func (s *shares) allow(bytes int) { s.leadIn += seconds(2 * float64(bytes) / s.capacity) }
+func (s *shares) allow(bytes int) { s.run(seconds(2 * float64(bytes) / s.capacity)) }
 
 // slowHost gives one end of a long stream a slow network.
 func (s *shares) slowHost() {
 	p := s.pair()
 	m, rate := oneOf(s.rand, p.from, p.to), oneOf(s.rand, 125e3, 250e3, 1e6)
 	s.longStream(p, false)
-	// Once the other nuisances have sent what they can, which would otherwise take it minutes.
-	s.after(0, func() { s.after(s.leadIn-5*time.Second, func() { s.slow(m, rate) }) })
+	s.run(2 * time.Second)
+	s.slow(m, rate)
+	s.draining = seconds(s.capacity / rate)
 	s.stops = append(s.stops, func() { s.cure(m) })
 }
 
@@ -86,9 +87,5 @@ func (s *shares) largeStep() {
 	p := s.pair()
 	s.logf("a large gather goes %v", p)
 	s.stepping = true
-	s.after(0, func() {
-		s.after(s.leadIn-5*time.Second, func() {
-			s.pairJob("immense", p, collective.Spec{Kind: collective.Gather, Size: int(2 * sharePeriod.Seconds() * s.capacity)}, 1, 1, 0).target = 1
-		})
-	})
+	s.pairJob("immense", p, collective.Spec{Kind: collective.Gather, Size: int(2 * sharePeriod.Seconds() * s.capacity)}, 1, 1, 0).target = 1
 }

@@ -46,6 +46,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.ShortGrace:       "left out with no cause",
 		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late",
 		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
+		plant.BarePriorities:   "less than a share",
+		plant.BusyStalls:       "less than a share: .*background true",
+		plant.BlindRetries:     "less than a share",
 		plant.StaleView:        "two histories",
 		plant.NoFence:          "two runs",
 		plant.NoCheck:          "two runs",
@@ -99,6 +102,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestSeeds", "TestElasticSeeds"}
 	case plant.ShortGrace, plant.LateFetch:
 		return []string{"TestGraceSeeds"}
+	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
+		return []string{"TestShareSeeds"}
 	case plant.GraceHang:
 		return []string{"TestAwaySeeds"}
 	case plant.YoungerStops:

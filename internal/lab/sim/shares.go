@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
@@ -20,7 +21,7 @@ const (
 	// A long stream is owed one part in shareSlack of what an equal division would give it.
 	shareSlack = 4
 	// Beside a job that fills a link, all the streams together are owed one part in jobPrecedence.
-	jobPrecedence = 9
+	jobPrecedence = 8
 )
 
 // shares is the judge of progress: whatever has a path advances, whatever the rest of the traffic does.
@@ -30,7 +31,7 @@ type shares struct {
 	claims   []claim
 	rivals   int           // how many streams may be sending at once. What cannot be delivered does not count
 	stepping bool          // a job fills the link
-	leadIn   time.Duration // that the nuisances need to send what they can
+	draining time.Duration // for a slow host to take what was sent before that was known
 	stops    []func()
 }
 
@@ -49,7 +50,7 @@ func RunShares(seed uint64, log io.Writer) (Result, error) {
 	for range oneOf(r, 2, 2, 3) {
 		cfg.relays, cfg.hosts = append(cfg.relays, oneOf(r, 1, 2, 2, 6)), append(cfg.hosts, oneOf(r, 1, 2, 2))
 	}
-	s := &shares{world: newWorld(seed, cfg), capacity: spec.capacity, leadIn: 10 * time.Second}
+	s := &shares{world: newWorld(seed, cfg), capacity: spec.capacity}
 	s.log = log
 	s.logf("relays %v, hosts %v, links %+v, coarse %v, memory %d", s.relays, s.hosts, spec, s.coarse, s.memory)
 	s.boot(10 * time.Millisecond)
@@ -59,11 +60,14 @@ func RunShares(seed uint64, log io.Writer) (Result, error) {
 	s.shortStreams(s.pair(), 1, time.Second)
 	s.smallSteps(s.pair())
 	s.run(2 * time.Second)
-	nuisances := []func(){s.slowHost, s.stalledReaders, s.flood, s.waitingDials, s.lateReceiver, s.largeStep}
-	for _, i := range s.rand.Perm(len(nuisances))[:oneOf(s.rand, 1, 1, 2, 3)] {
+	// First those that get stuck. Beside the others they would be rivals for minutes.
+	nuisances := []func(){s.stalledReaders, s.waitingDials, s.lateReceiver, s.flood, s.slowHost, s.largeStep}
+	drawn := s.rand.Perm(len(nuisances))[:oneOf(s.rand, 1, 1, 2, 3)]
+	slices.Sort(drawn)
+	for _, i := range drawn {
 		nuisances[i]()
 	}
-	s.run(s.leadIn)
+	s.run(10*time.Second + s.draining)
 	for i := 0; i < sharePeriods && s.violation == nil; i++ {
 		s.judgePeriod()
 	}
@@ -197,10 +201,7 @@ func (s *shares) pairJob(name string, p pair, spec collective.Spec, groups, each
 	} else if spec.Kind == collective.Gather {
 		spec.Root = 1
 	}
-	specs := make([]collective.Spec, each)
-	for i := range specs {
-		specs[i] = spec
-	}
+	specs := slices.Repeat([]collective.Spec{spec}, each)
 	t := training{groups: groups, compute: compute, work: func(uint64, uint32) []collective.Spec { return specs }}
 	j := s.addJob(collective.JobConfig{Name: name, Hosts: hosts}, t, math.MaxUint64)
 	s.stops = append(s.stops, func() { j.setTarget(min(j.target, j.commits+1)) })

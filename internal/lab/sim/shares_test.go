@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/host/collective"
 )
 
 // One part of a host's traffic must not stop another that has nothing wrong with it.
@@ -142,4 +144,59 @@ func TestManyDialsToOneHostHoldUpNoneToItsNeighbour(t *testing.T) {
 	began := s.now
 	s.until("the dial is answered", func() bool { return f.dialled && f.ends[0].stream.Established() })
 	s.expect(s.now-began < time.Second, "the dial took %v", s.now-began)
+}
+
+func TestThousandsOfResetsAreSentAboutOnce(t *testing.T) {
+	heavy(t)
+	const streams = 8000
+	cfg := cluster(2, 1, 1)
+	cfg.link = func(int, int) linkSpec {
+		return linkSpec{capacity: 500e3, delay: 5 * time.Millisecond, queue: 100 * time.Millisecond}
+	}
+	s := begin(t, cfg)
+	from, idle := s.hostAt[0][0], behaviour{size: 1, piece: 1}
+	for range streams {
+		f := s.addFlow(from, s.hostAt[1][0], 0, idle, idle, false)
+		f.ends[0].resting, f.ends[1].resting = true, true
+	}
+	s.wait(30 * time.Second)
+	before := s.stats().Resent
+	from.process.run(func() {
+		for _, f := range s.flows {
+			e := &f.ends[0]
+			e.aborted, e.closed = true, true
+			e.stream.Abort(e.process.now())
+		}
+	})
+	s.until("the resets have arrived", from.process.host.core.Quiet)
+	s.expect(s.stats().Resent-before < streams/2, "%d were sent again", s.stats().Resent-before)
+}
+
+func TestASlowHostsQueueIsFilledOnlyOnce(t *testing.T) {
+	heavy(t)
+	s := begin(t, flawless(2, 1, 1, 4e6))
+	from, to := s.hostAt[0][0], s.hostAt[1][0]
+	s.oneWay(from, to, endless)
+	s.slow(to, 250e3)
+	s.wait(time.Minute)
+	for range 150 {
+		s.wait(time.Second)
+		lag := from.process.host.core.Access.Table.Lag(to.host()).Wait
+		s.expect(lag < 3*time.Second, "chunks wait %v for the slow host", lag)
+	}
+}
+
+func TestTwoHostsStreamsBothAdvanceBesideAStepOnAThinLink(t *testing.T) {
+	heavy(t)
+	for _, capacity := range []float64{300e3, 700e3, 1e6} {
+		s := begin(t, flawless(2, 1, 2, capacity))
+		traffic := &shares{world: s.world, capacity: capacity}
+		long := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+		s.wait(3 * time.Second)
+		traffic.pairJob("large", pair{s.hostAt[0][1], s.hostAt[1][1]}, collective.Spec{Kind: collective.Gather, Size: 70 * int(capacity)}, 1, 1, 0)
+		s.wait(3 * time.Second)
+		traffic.shortStreams(pair{s.hostAt[0][1], s.hostAt[1][0]}, 1, time.Second)
+		rate, count := s.rateOf(long, time.Minute), traffic.claims[0].count()
+		s.expect(rate > capacity/20 && float64(count) >= capacity/100e3, "at %v bytes a second, the long stream has %.0f, and %d short ones ended", capacity, rate, count)
+	}
 }

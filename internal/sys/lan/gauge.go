@@ -53,10 +53,13 @@ func (p *Port) Backlog() (wait time.Duration, choked bool) {
 	if now.Sub(last.at) > stoppedAfter+4*last.wait {
 		return 0, false
 	}
-	if chunks := &p.queues[1]; chunks.Len() > 0 {
-		return now.Sub(chunks.At(0).since) + last.wait, p.gauge.choked
+	wait = max(last.wait-now.Sub(last.at), 0)
+	for _, chunks := range p.queues[1:] {
+		if chunks.Len() > 0 {
+			wait = max(wait, now.Sub(chunks.At(0).since)+last.wait)
+		}
 	}
-	return max(last.wait-now.Sub(last.at), 0), p.gauge.choked
+	return wait, p.gauge.choked
 }
 
 // measure is called by the writer, after each write.

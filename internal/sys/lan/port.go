@@ -36,8 +36,8 @@ type Port struct {
 	wake drive.Signal
 
 	mu     sync.Mutex // last in the lock order
-	queues [2]fifo.Queue[queued]
-	memory [2]int
+	queues [wire.Classes]fifo.Queue[queued]
+	memory [2]int // of control frames, and of chunks
 	closed bool
 	gauge  gauge
 }
@@ -71,7 +71,7 @@ func (p *Port) Send(f *wire.Frame) bool {
 	if p.closed || p.memory[q] >= limit {
 		return false
 	}
-	p.queues[q].Push(queued{f, time.Now()})
+	p.queues[min(f.Class(), wire.Bulk)].Push(queued{f, time.Now()})
 	p.memory[q] += weight(f)
 	processMemory.Add(int64(cap(f.B)))
 	p.wake.Raise()
@@ -81,14 +81,14 @@ func (p *Port) Send(f *wire.Frame) bool {
 // weight is what a frame counts for in its port's queue. What is lent costs the process nothing, but still takes time to write.
 func weight(f *wire.Frame) int { return max(cap(f.B), f.Size()) }
 
-// take appends the next frames to write, from both queues, so that control frames cannot keep chunks back for ever.
+// take appends the next frames to write, from every class's queue, so that on a slow network none can keep another back for long.
 func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for q := range p.queues {
 		for bytes := 0; p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed); {
 			f := p.queues[q].Pop().frame
-			p.memory[q] -= weight(f)
+			p.memory[min(q, 1)] -= weight(f)
 			processMemory.Add(-int64(cap(f.B)))
 			batch, bytes = append(batch, f), bytes+f.Size()
 		}

@@ -19,3 +19,20 @@ func TestEveryBatchHasRoomForChunks(t *testing.T) {
 	p.closed = true
 	release(p.take(batch))
 }
+
+func TestAJobsChunkWaitsForNoQueueOfStreams(t *testing.T) {
+	p := &Port{wake: drive.NewSignal()}
+	offer := func(class wire.Class) {
+		p.Send(wire.With(wire.Header{Kind: wire.KindPacket, Class: class}, make([]byte, wire.ChunkSize)))
+	}
+	for range 100 {
+		offer(wire.Bulk)
+	}
+	offer(wire.Collective)
+	batch := p.take(nil)
+	if batch[0].Class() != wire.Collective {
+		t.Errorf("the batch begins with class %v", batch[0].Class())
+	}
+	p.closed = true
+	release(p.take(batch))
+}

@@ -195,7 +195,7 @@ func (j *Job) behindLocked() bool {
 }
 
 // CatchUp fetches an elastic job's state from its members, which go on meanwhile. It returns
-// what they gave [Group.ShareState], verified, for each group that this host has opened.
+// what they gave [Group.ShareStateAfter], verified, for each group that this host has opened.
 // Load it, and carry on from [Job.Commits]. Every host of the site must call it, and it returns once all have their states.
 //
 // The first steps after that may be ones that the members have already committed. Run them as any
@@ -237,7 +237,7 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 	return states, nil
 }
 
-// StateWanted reports whether a site that is catching up waits for [Group.ShareState].
+// StateWanted reports whether a site that is catching up waits for [Group.ShareStateAfter].
 // Ask after every step, committed or aborted, once its results have been applied. Ask before [Job.CatchUp] too: a host
 // that has been left out keeps its part in reserve for the members, until they commit without it. It is false
 // while a sealed step has committed and [Step.Commit] has yet to say so.
@@ -249,11 +249,7 @@ func (g *Group) StateWanted() bool {
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	elastic := j.core.Elastic()
-	if elastic == nil || !(elastic.StateWanted(g.number) || elastic.FirstStateWanted(g.number)) || j.committedUnheardLocked() {
-		return false
-	}
-	j.wanted[g.number] = elastic.Applied()
-	return true
+	return elastic != nil && (elastic.StateWanted(g.number) || elastic.FirstStateWanted(g.number)) && !j.committedUnheardLocked()
 }
 
 // committedUnheardLocked reports whether Commits counts a step whose results the caller cannot have applied.
@@ -269,31 +265,12 @@ func (j *Job) Returning() bool {
 	return j.core.Elastic() != nil && j.core.Elastic().Returning()
 }
 
-// ShareState hands over the group's part of the training state, as it is after [Job.Commits]
-// steps: say, its shard of the model and of the optimizer. It should be the same at every
-// site. The job keeps state, which must not be modified again. The call waits for no other site.
+// ShareStateAfter hands over the group's part of the training state: say, its shard of the model and of the optimizer.
+// commits is how many steps' results the state includes, so read [Job.Commits] when taking the state, and not afterwards.
+// The state must be the same at every site. The job keeps it, so it must not be modified again. The call waits for no other site.
 //
-// If a step has committed since [Group.StateWanted] last said so, or one has that [Step.Commit] has yet to tell of, it cannot know which state this is. It then drops it, and
-// returns an error. For a state that is written while steps go on, call [Group.ShareStateAfter].
-func (g *Group) ShareState(state []byte) error {
-	j := g.job
-	present := j.Commits()
-	j.endpoint.driver.Lock()
-	wanted, asked := j.wanted[g.number]
-	unheard := j.committedUnheardLocked()
-	j.endpoint.driver.Unlock()
-	if unheard {
-		return fmt.Errorf("share the state of group %d: a step has committed whose results it cannot include; call Commit first, or ShareStateAfter", g.number)
-	}
-	if asked && wanted != present {
-		return fmt.Errorf("share the state of group %d: it was wanted after %d commits, and there are now %d; ask again, or call ShareStateAfter", g.number, wanted, present)
-	}
-	g.ShareStateAfter(present, state)
-	return nil
-}
-
-// ShareStateAfter is [Group.ShareState] for the state after so many commits. It reports whether that was in time: if a later
-// step has committed, the state is dropped and will be wanted again, and the next must be shared before another step.
+// It reports whether the state was in time. If a later step has committed, the state is dropped
+// and will be wanted again, and the next must be shared before another step.
 func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 	j := g.job
 	if elastic := j.core.Elastic(); elastic != nil {

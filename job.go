@@ -123,9 +123,8 @@ type Job struct {
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
-	groups  []uint32          // that have been opened, ascending
-	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
-	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so
+	groups  []uint32      // that have been opened, ascending
+	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
 	untold  untoldStep
 	passed  untoldStep // an earlier one, which has committed
 	record  jobRecord
@@ -251,7 +250,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank(), wanted: map[uint32]uint64{}}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}

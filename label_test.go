@@ -114,7 +114,7 @@ func TestAReplayNeedsTheMembersLabel(t *testing.T) {
 			for len(caughtUp) == 0 {
 				for _, g := range groups[:2] {
 					if g.StateWanted() {
-						g.ShareState([]byte("state"))
+						g.ShareStateAfter(g.job.Commits(), []byte("state"))
 					}
 				}
 				s.stepTogether(jobs[:2], func(_ int, step *Step) { step.Label("theirs") })

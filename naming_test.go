@@ -77,9 +77,10 @@ func TestAskingMeanwhileDoesNotMakeAnOldStateNew(t *testing.T) {
 			}
 		}
 		stepUntil(true)
+		wantedAfter := groups[0].job.Commits()
 		stepUntil(false)
 		groups[0].ShareStateAfter(0, nil) // nor does another state, which was on its way too
-		if groups[0].ShareState([]byte("stale")) == nil {
+		if groups[0].ShareStateAfter(wantedAfter, []byte("stale")) {
 			s.Error("a state that was wanted steps ago is taken for the present one")
 		}
 	})
@@ -90,15 +91,15 @@ func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
 		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
 		_, _ = late.Group(0)
-		var refusal error
+		inTime := true
 		go func() {
 			for g := groups[0]; jobs[0].endpoint.closed.Err() == nil; time.Sleep(time.Second) {
-				if state := fmt.Append(nil, jobs[0].Commits()); g.StateWanted() {
-					for steps := 0; steps < 3 && refusal == nil; steps++ { // it is written meanwhile
+				if commits := jobs[0].Commits(); g.StateWanted() {
+					for steps := 0; steps < 3 && inTime; steps++ { // it is written meanwhile
 						_ = g.AllReduce(s.Context(), nil, nil, I64, Sum)
 						time.Sleep(time.Second)
 					}
-					refusal = errors.Join(refusal, g.ShareState(state))
+					inTime = g.ShareStateAfter(commits, fmt.Append(nil, commits)) && inTime
 				}
 				_ = g.AllReduce(s.Context(), nil, nil, I64, Sum)
 			}
@@ -119,8 +120,10 @@ func TestAStateIsNotDatedByASealedStepThatItsCallerHasYetToHearOf(t *testing.T) 
 			go func() {
 				applied := 0
 				share := func() {
-					if !asks || groups[0].StateWanted() {
-						_ = groups[0].ShareState(fmt.Append(nil, applied))
+					if !asks {
+						groups[0].ShareStateAfter(uint64(applied), fmt.Append(nil, applied))
+					} else if groups[0].StateWanted() {
+						groups[0].ShareStateAfter(jobs[0].Commits(), fmt.Append(nil, applied))
 					}
 				}
 				for step, err := jobs[0].Begin(s.Context()); err == nil; step, err = jobs[0].Begin(s.Context()) {
@@ -151,7 +154,7 @@ func TestAStateIsNotDatedByAnUnheardStepThoughTheNextHasBegun(t *testing.T) {
 			applied := 0
 			share := func() {
 				if groups[0].StateWanted() {
-					_ = groups[0].ShareState(fmt.Append(nil, applied))
+					groups[0].ShareStateAfter(jobs[0].Commits(), fmt.Append(nil, applied))
 				}
 			}
 			for step, err := jobs[0].Begin(s.Context()); err == nil; step, err = jobs[0].Begin(s.Context()) {

@@ -191,7 +191,7 @@ func catchingUp(s *stage) (jobs []*Job, groups []*Group, late *Job) {
 	_, _ = late.CatchUp(s.within(time.Second))
 	together(2, func(i int) {
 		_ = groups[i].AllReduce(s.Context(), nil, nil, I64, Sum)
-		groups[i].ShareState([]byte("state"))
+		groups[i].ShareStateAfter(jobs[i].Commits(), []byte("state"))
 	})
 	if _, err := late.CatchUp(s.within(time.Minute)); err != nil {
 		s.Fatal(err)
@@ -355,7 +355,7 @@ func TestAStateThatIsSharedLateIsNotTakenForALaterOne(t *testing.T) {
 					}
 					inTime = groups[0].ShareStateAfter(commits, fmt.Append(nil, commits))
 				} else if groups[0].StateWanted() {
-					groups[0].ShareState(fmt.Append(nil, commits))
+					groups[0].ShareStateAfter(commits, fmt.Append(nil, commits))
 				}
 				_ = groups[0].AllReduce(s.Context(), nil, nil, I64, Sum)
 			}

@@ -357,7 +357,7 @@ func (p *pupil) step(input int64, padding int) error {
 		p.note(func() { p.sums += fmt.Sprint(sum[0], " ") })
 	}
 	if g.StateWanted() {
-		g.ShareState(append(make([]byte, padding), p.sums...))
+		g.ShareStateAfter(job.Commits(), append(make([]byte, padding), p.sums...))
 	}
 	if !s.Replayed() {
 		time.Sleep(time.Second)

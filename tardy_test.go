@@ -121,7 +121,7 @@ func TestALateSiteThatGivesUpItsStepComesBackToMembersThatNeedIt(t *testing.T) {
 					return
 				}
 				if groups[i].StateWanted() {
-					_ = groups[i].ShareState(nil)
+					groups[i].ShareStateAfter(jobs[i].Commits(), nil)
 				}
 				if jobs[i].Behind() {
 					_, _ = jobs[i].CatchUp(ctx)
@@ -149,7 +149,7 @@ func TestALateSiteWhoseHostIsLongAwayCatchesUpAsANewTeam(t *testing.T) {
 			for ctx := s.within(time.Minute); i < 4 && ctx.Err() == nil; time.Sleep(time.Second) {
 				_ = groups[i].AllReduce(ctx, nil, nil, I64, Sum)
 				if groups[i].StateWanted() {
-					_ = groups[i].ShareState(nil)
+					groups[i].ShareStateAfter(jobs[i].Commits(), nil)
 				}
 			}
 			if i >= 4 {

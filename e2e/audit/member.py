@@ -81,7 +81,7 @@ def take_steps(job, record, hold_file, late_file):
             end["intact"] = all(map(np.array_equal, outs, inputs))
         record("got", iteration=iteration, nonce=nonce, **end)
         if job.state_wanted:
-            job.share_state(np.frombuffer(work.padded(state), np.uint8))
+            job.share_state(np.frombuffer(work.padded(state), np.uint8), after=job.commits)
 
 
 def main(directory, codec):

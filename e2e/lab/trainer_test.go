@@ -110,7 +110,7 @@ func runJob(e *braid.Endpoint, cfg braid.JobConfig, committed func(deed) (more b
 				return last, nil
 			}
 			if group.StateWanted() {
-				group.ShareState([]byte{0})
+				group.ShareStateAfter(job.Commits(), []byte{0})
 			}
 		}
 		if _, aborted := errors.AsType[*braid.AbortedError](err); aborted || errors.Is(err, braid.ErrExcluded) {

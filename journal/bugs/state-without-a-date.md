@@ -6,6 +6,11 @@
 
 **Cause.** The bytes are opaque, and [only the caller knows their date](state-dated-wrongly.md).
 
-**Open.** `Group.ShareState` and `Job.share_state` must go, or take the date.
+**Fix.** Every state comes with its date. `Group.ShareState` is gone, which leaves `ShareStateAfter`. `Job.share_state` requires `after=`, and raises if that is not the present count of commits.
 
-**Test.** `test_a_state_needs_its_date`.
+**Turned down.** Keeping `ShareState` as a call that always fails: most callers ignore its result, so they would learn of it only when a site could not return. The compiler tells them at once.
+Sending the date to the agent: one of 0.2.0 would ignore it, and a rank's count cannot change between two steps, so Python checks it itself.
+
+**Cost.** One changed line in each Go or NumPy loop. A false date cannot be seen. Ranks of 0.2.0 that are still running during an upgrade share as they did.
+
+**Test.** `test_a_state_needs_its_date`, and those of [the earlier fix](state-dated-wrongly.md).

@@ -100,7 +100,7 @@ def join(
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
-        grace: Seconds for which an elastic job's step waits for a late site, once ``min_sites`` are in it. It then commits without
+        grace: Seconds for which an elastic job's step waits for a late site, once ``min_sites``, and at least two, are in it. It then commits without
             that site's inputs. The site gets the results all the same, and finds itself missing from Job.members.
         check_founders: Want an elastic job's state after its first commit, and lose the job if the sites' differ.
             Turn it off if equal states may differ in their bytes.
@@ -307,11 +307,16 @@ class Job:
         finally:
             self._fetched.reset()
 
-    def share_state(self, state: Array) -> None:
-        """Hand this rank's training state, as it is after ``commits`` steps, to the sites that are catching up.
+    def share_state(self, state: Array, *, after: int | None = None) -> None:
+        """Hand this rank's training state to the sites that are catching up. Call it when ``state_wanted`` is true.
 
-        Call it when ``state_wanted`` is true. It copies the array's bytes, and waits for no other site.
+        ``after`` is required: it is what ``commits`` was when the state was taken. If a step has committed since, this raises
+        BraidError and shares nothing. It copies the array's bytes, and waits for no other site.
         """
+        if after is None:
+            raise TypeError("a state needs its date: call share_state(state, after=n), where n is what job.commits was when the state was taken")
+        if after != self.commits:
+            raise BraidError(f"the state is that after {after} commits, and there are now {self.commits}: share the present one before the next step")
         data = bytes_of(as_array(state))
         self._share_pieces(data.size, [data])
 

@@ -29,7 +29,7 @@ def add(job):
 def add_and_share(job):
     total = add(job)
     if job.state_wanted:
-        job.share_state(np.arange(100_000) + job.commits)
+        job.share_state(np.arange(100_000) + job.commits, after=job.commits)
     return total
 
 
@@ -269,15 +269,17 @@ def test_founders_with_different_states_are_refused(team):
                 while job.commits < 500 and job.members == SITES:
                     job.barrier()
                     if job.state_wanted:
-                        job.share_state(np.array([job.site == "north"]))
+                        job.share_state(np.array([job.site == "north"]), after=job.commits)
             except braid.JobLostError as error:
                 return "another state" in str(error)
 
     assert any(each(is_refused, team.join(min_sites=1, patience=PATIENT)))  # the first to stop ends the others' loops
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: state-without-a-date")
 def test_a_state_needs_its_date(team):
     job = each(lambda job: job.barrier() or job, team.join(min_sites=2, patience=PATIENT))[0]
     with pytest.raises(TypeError, match="after"):
         job.share_state(np.zeros(1))
+    with pytest.raises(braid.BraidError, match="after 0 commits, and there are now 1"):
+        job.share_state(np.zeros(1), after=0)
+    assert job.state_wanted

@@ -29,7 +29,7 @@ def test_ranks_that_never_rest_are_excluded_only_from_steps_that_they_had_no_par
                     state = job.all_reduce(state * 3 + rank)
                     seen[rank][job.commits] = job.members, state[0]
                 if job.state_wanted:
-                    job.share_state(state)
+                    job.share_state(state, after=job.commits)
 
     with ThreadPoolExecutor(len(places)) as pool:
         ranks = [pool.submit(train, rank) for rank in range(len(places))]
@@ -117,6 +117,6 @@ def test_the_last_member_stays_for_a_site_whose_ranks_are_still_computing(lab, t
                     if job.all_reduce(np.array([int(restarting.done())]), "min")[0] and job.members == SITES[:2]:
                         return job.close()
                 if job.state_wanted:
-                    job.share_state(np.ones(1))
+                    job.share_state(np.ones(1), after=job.commits)
 
         each(train, [east, west])

@@ -28,7 +28,7 @@ def test_elastic_ranks_outlast_their_agents_once_a_site_has_been_taken_out(lab, 
                 count = job.all_reduce(np.array([turn]))
                 whole = count[0] == 2 * turn and job.members == SITES[1:]
             if job.state_wanted:
-                job.share_state(np.ones(1))
+                job.share_state(np.ones(1), after=job.commits)
             return whole
 
         eventually(both_have, 60)

@@ -120,7 +120,7 @@ func (t *trainer) state(commits uint64, ring int) []byte {
 func (t *trainer) shareState() {
 	for _, s := range t.shards {
 		if s.group.StateWanted() {
-			s.group.ShareState(t.state(t.job.Commits(), s.ring))
+			s.group.ShareStateAfter(t.job.Commits(), t.state(t.job.Commits(), s.ring))
 		}
 	}
 }

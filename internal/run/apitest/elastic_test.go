@@ -30,7 +30,7 @@ func trainUntil(t *testing.T, m member, site int, members ...string) {
 		s.AllReduce(t.Context(), m.group, sum, gradient(braid.F32, site, count), braid.F32, braid.Sum)
 		err := s.Commit(t.Context())
 		if m.group.StateWanted() {
-			m.group.ShareState(state())
+			m.group.ShareStateAfter(m.Commits(), state())
 		}
 		if aborted, ok := errors.AsType[*braid.AbortedError](err); ok && aborted.Cause == braid.TooFew {
 			continue
@@ -159,7 +159,7 @@ func abortAReplay(t *testing.T, commit bool) {
 			if err := barrier(members[site]).Commit(t.Context()); err != nil {
 				t.Error(err)
 			}
-			members[site].group.ShareState([]byte("state"))
+			members[site].group.ShareStateAfter(members[site].Commits(), []byte("state"))
 		})
 	}
 	s := barrier(late)

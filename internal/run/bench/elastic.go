@@ -23,7 +23,7 @@ func (r *runner) state(group int) []byte {
 func (r *runner) shareState() {
 	for n, group := range r.groups {
 		if group.StateWanted() {
-			group.ShareState(r.state(n))
+			group.ShareStateAfter(r.job.Commits(), r.state(n))
 		}
 	}
 }

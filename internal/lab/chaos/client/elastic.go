@@ -64,7 +64,7 @@ func (t *elasticTrainer) run(ctx context.Context) (err error) {
 		}
 		for n, g := range t.groups {
 			if g.StateWanted() {
-				g.ShareState(sample.State(t.history, n))
+				g.ShareStateAfter(t.job.Commits(), sample.State(t.history, n))
 			}
 		}
 		if leave {

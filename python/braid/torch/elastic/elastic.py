@@ -536,7 +536,7 @@ class Elastic:
                 self._share()
             elif job.state_wanted:
                 # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
-                job.share_state(np.frombuffer(self._first.encode(), np.uint8))
+                job.share_state(np.frombuffer(self._first.encode(), np.uint8), after=0)
             if job.commits > 0:
                 return
             self._start(iterations)

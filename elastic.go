@@ -153,7 +153,7 @@ func (j *Job) Founding() uint64 {
 func (j *Job) Err() error {
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	return j.core.Ledger().Err()
+	return cmp.Or(j.checkFoundersLocked(), j.core.Ledger().Err())
 }
 
 // Replayed reports whether the others committed the step while this site was catching
@@ -242,8 +242,8 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 // that has been left out keeps its part in reserve for the members, until they commit without it. It is false
 // while a sealed step has committed and [Step.Commit] has yet to say so.
 //
-// It is also true after the job's first commit. The founders' states are then compared, and
-// if their bytes differ, [Job.Begin] returns [ErrJobLost] from a round trip later.
+// It is also true after the job's first commit, and after later ones until the founders have shared states of one date. If their
+// bytes differ, or one founder shares none while another has shared sixteen, the next step aborts and [Job.Begin] returns [ErrJobLost].
 func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
@@ -279,7 +279,7 @@ func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 			inTime = commits == elastic.Applied()
 			elastic.ShareState(g.number, commits, blob)
 		})
-		g.compareIfFirst(commits, state)
+		g.compareWithFounders(commits, state)
 	}
 	return inTime
 }

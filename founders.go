@@ -1,8 +1,6 @@
 package braid
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -18,21 +16,28 @@ func (j *Job) SkipFounderCheck() {
 	})
 }
 
-// compareIfFirst has a state compared with the other founders', if it is that after the first commit.
-func (g *Group) compareIfFirst(commits uint64, state []byte) {
-	if commits != 1 {
-		return
+// compareWithFounders has a state compared with the other founders', unless an earlier one has matched theirs.
+func (g *Group) compareWithFounders(commits uint64, state []byte) {
+	elastic, compares := g.job.core.Elastic(), false
+	g.job.endpoint.driver.Do(func(time.Time) { compares = elastic.Compares(g.number, commits) })
+	if compares {
+		hash := xxh3.Hash128(state).Bytes()
+		g.job.endpoint.driver.Do(func(now time.Time) { elastic.CompareFirstState(now, g.number, commits, hash[:]) })
 	}
-	hash := xxh3.Hash128(state).Bytes()
-	g.job.endpoint.driver.Do(func(now time.Time) { g.job.core.Elastic().CompareFirstState(now, g.number, hash[:]) })
 }
 
-// checkFoundersLocked returns an error once another founder's state is known to differ.
+// refusedFounders is the case of [ErrJobLost] in which the sites may have begun with different states.
+type refusedFounders string
+
+func (r refusedFounders) Error() string {
+	return string(r) + "; start every site from the same seed or checkpoint, share the state whenever it is wanted, and give equal states equal bytes"
+}
+
+func (refusedFounders) Unwrap() error { return ErrJobLost }
+
 func (j *Job) checkFoundersLocked() error {
-	elastic := j.core.Elastic()
-	if elastic == nil || elastic.UnlikeFounders() == 0 {
-		return nil
+	if elastic := j.core.Elastic(); elastic != nil && elastic.FoundersRefusal() != "" {
+		return refusedFounders(elastic.FoundersRefusal())
 	}
-	others := strings.Join(j.endpoint.namesLocked(elastic.UnlikeFounders()), ", ")
-	return fmt.Errorf("%w: this site began with another state than %s; start every site from the same seed or checkpoint, and share equal states as equal bytes", ErrJobLost, others)
+	return nil
 }

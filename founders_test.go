@@ -2,35 +2,100 @@ package braid
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-func TestFoundersWithDifferentStatesAreRefused(t *testing.T) {
-	for _, c := range []struct {
-		states  string // by site; one with a dash shares none, and one with a star skips the check
-		refused bool
-	}{{"xxx", false}, {"xx-", false}, {"xx*", false}, {"xxy", true}, {"yxx", true}} {
-		onStage(t, 3, 1, func(s *stage) {
-			jobs, groups := s.joinAll(elasticAt("abc", 1), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
-			together(len(jobs), func(i int) {
-				if c.states[i] == '*' {
-					jobs[i].SkipFounderCheck()
+// A founder is how one host's caller shares its state.
+type founder struct {
+	state  string
+	skips  bool          // the check
+	period uint64        // it asks after every so many commits, or never
+	lag    uint64        // commits that go by while it writes its first state
+	late   time.Duration // for the first step
+}
+
+// train returns the error that ends the job, or nil after so many commits.
+func (f founder) train(s *stage, job *Job, g *Group, commits uint64) error {
+	if f.skips {
+		job.SkipFounderCheck()
+	}
+	time.Sleep(f.late)
+	var date uint64
+	for job.Commits() < commits {
+		err := g.AllReduce(s.within(time.Minute), make([]byte, 8), make([]byte, 8), I64, Sum)
+		if _, aborted := errors.AsType[*AbortedError](err); err != nil && !aborted {
+			job.Close()
+			return err
+		}
+		if date == 0 && f.period > 0 && job.Commits()%f.period == 0 && g.StateWanted() {
+			date = job.Commits()
+		}
+		if date > 0 && job.Commits() == date+f.lag {
+			g.ShareStateAfter(date, fmt.Append(nil, f.state, date))
+			date, f.lag = 0, 0
+		}
+		time.Sleep(time.Second / 2)
+	}
+	return nil
+}
+
+// found runs three sites. Each host must be refused in these words after at most so many commits, or with no words reach them.
+func found(t *testing.T, founders []founder, words string, commits uint64) {
+	t.Helper()
+	hosts := len(founders) / 3
+	perform(t, 3, hosts, func(s *stage) {
+		var actors []*actor
+		for i := range founders {
+			actors = append(actors, s.boot(mesh.Site(i/hosts), i%hosts))
+		}
+		jobs, groups := s.joinAll(JobConfig{MinSites: 1, Grace: time.Second}, actors...)
+		together(len(jobs), func(i int) {
+			if words == "" {
+				if err := founders[i].train(s, jobs[i], groups[i], commits); err != nil {
+					s.Errorf("of %+v, host %d got %v", founders, i, err)
 				}
-				var err error
-				for step := 0; step < 3 && err == nil; step++ {
-					err = groups[i].AllReduce(s.within(time.Minute), nil, nil, I64, Sum)
-					if c.states[i] != '-' && groups[i].StateWanted() {
-						groups[i].ShareStateAfter(jobs[i].Commits(), []byte{c.states[i]})
-					}
-					time.Sleep(time.Second)
-				}
-				refused := errors.Is(err, ErrJobLost) && strings.Contains(err.Error(), "another state")
-				if refused != c.refused || (err != nil && !refused) {
-					s.Errorf("with the states %s, site %d got %v", c.states, i, err)
-				}
-			})
+				return
+			}
+			err := founders[i].train(s, jobs[i], groups[i], commits+1)
+			if !errors.Is(err, ErrJobLost) || !errors.Is(jobs[i].Err(), ErrJobLost) || !strings.Contains(err.Error(), words) || strings.Contains(err.Error(), "restart") {
+				s.Errorf("of %+v, host %d got %v after %d commits", founders, i, err, jobs[i].Commits())
+			}
 		})
+	})
+}
+
+func TestFoundersWithDifferentStatesAreRefused(t *testing.T) {
+	x, y := founder{state: "x", period: 1}, founder{state: "y", period: 1}
+	found(t, []founder{x, x, x}, "", 40)
+	found(t, []founder{x, x, {state: "y", period: 1, skips: true}}, "", 40)
+	found(t, []founder{{}, {}, {}}, "", 40) // a job with no state
+	found(t, []founder{x, x, y}, "different states", 1)
+	found(t, []founder{y, x, x}, "different states", 1)
+	found(t, []founder{x, x, x, x, x, y}, "different states", 1)
+}
+
+func TestAFounderThatAloneSharesNoStateIsRefused(t *testing.T) {
+	x := founder{state: "x", period: 1}
+	found(t, []founder{x, x, {}}, "c has shared none", 16)
+}
+
+func TestDrawnFoundersAreRefusedJustIfTheirStatesDiffer(t *testing.T) {
+	for seed := range uint64(24) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		founders, period := make([]founder, 3*(1+r.IntN(2))), 1+r.Uint64N(4)
+		for i := range founders {
+			founders[i] = founder{state: "x", period: []uint64{1, period}[r.IntN(2)], lag: r.Uint64N(4)}
+		}
+		odd := &founders[r.IntN(len(founders))]
+		odd.late = time.Duration(r.IntN(2)) * 3 * time.Second
+		found(t, founders, "", 40)
+		odd.state = "y"
+		found(t, founders, "different states", 40)
 	}
 }

@@ -2,7 +2,6 @@
 
 | Bug | Why it has none |
 | --- | --- |
-| Founders that share no state are not compared | Callers share a state only after a step, and no step waits for that. So steps that begin within a round trip still commit, and a caller that first asks after its second commit is passed over |
 | `break` under DiLoCo is only logged | A generator that is being closed cannot raise to its caller |
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |

@@ -1,5 +1,6 @@
 """Jobs that lose sites and take them back."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -266,14 +267,15 @@ def test_founders_with_different_states_are_refused(team):
     def is_refused(job):
         with job:
             try:
-                while job.commits < 500 and job.members == SITES:
-                    job.barrier()
+                while job.commits < 2:
+                    with contextlib.suppress(braid.AbortedError):
+                        job.barrier()
                     if job.state_wanted:
                         job.share_state(np.array([job.site == "north"]), after=job.commits)
             except braid.JobLostError as error:
-                return "another state" in str(error)
+                return "different states" in str(error)
 
-    assert any(each(is_refused, team.join(min_sites=1, patience=PATIENT)))  # the first to stop ends the others' loops
+    assert all(each(is_refused, team.join(min_sites=1, patience=PATIENT)))
 
 
 def test_a_state_needs_its_date(team):

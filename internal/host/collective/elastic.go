@@ -184,6 +184,7 @@ func (e *Elastic) Retire(now time.Time) bool {
 func (e *Elastic) Retired() bool { return e.retired }
 
 func (e *Elastic) dropState(now time.Time) {
+	e.founders.others = 0
 	e.current, e.archive, e.late, e.arrears = false, nil, lateness{}, arrears{}
 	e.stopCatchingUp()
 	e.ledger.Resign(now)

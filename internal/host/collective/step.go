@@ -244,7 +244,7 @@ func (s *Step) advance(now time.Time) {
 	if s.sealed && s.pending == 0 && !s.voted {
 		s.copyResults()
 	}
-	if s.sealed && s.pending == 0 && s.unopened == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
+	if s.sealed && s.pending == 0 && s.unopened == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
 		s.voted = true
 		s.stopwatch.endWait(now, mesh.Awaited{})
 		s.job.ledger.Vote(now, s.number, s.digest, s.labels)
@@ -292,6 +292,9 @@ func (s *Step) end(outcome commit.Outcome) {
 		} else {
 			j.last = s
 		}
+	}
+	if j.elastic != nil {
+		j.elastic.noteFounders(s)
 	}
 	s.copies = nil
 	j.Notify()

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-import gc
 import time
 import warnings
 from collections import deque
@@ -14,19 +13,9 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 
 from ...errors import BraidError
+from ._schedulers import Schedulers
 
 _SCHEDULED = "lr", "momentum", "betas"  # what schedulers set in an optimizer's groups
-
-
-def _schedulers_of(model: torch.nn.Module) -> list[LRScheduler]:
-    """Neither a model nor its optimizer refers to them, so only the garbage collector knows them."""
-    parameters = set(map(id, model.parameters()))
-    found = [
-        each
-        for each in gc.get_objects()
-        if issubclass(type(each), LRScheduler) and {"optimizer", "last_epoch"} <= vars(each).keys()
-    ]
-    return [each for each in found if any(id(p) in parameters for group in each.optimizer.param_groups for p in group["params"])]
 
 
 class Progress:
@@ -36,6 +25,7 @@ class Progress:
         next: The first iteration that this site has neither begun nor missed.
         has_trained: Whether its model has had an iteration since it was last the common one.
         pace: The seconds that the last ``interval`` iterations took on average, or None before the first.
+        others: The schedulers that it was not given.
     """
 
     def __init__(self, model: torch.nn.Module, schedule: LRScheduler | None, interval: int) -> None:
@@ -43,8 +33,7 @@ class Progress:
         self.pace: float | None = None
         self._model, self._schedule = model, schedule
         self._seconds: deque[float] = deque(maxlen=interval)
-        self._has_jumped = False
-        self._unknown: list[LRScheduler] = []  # the script's own, that have not stepped since a jump
+        self.others = Schedulers(model, schedule)
         self._saved: dict[int, tuple[dict[str, Any], list[dict[str, Any]]]] = {}  # the schedule and its rates, by iteration
         if schedule is not None and getattr(schedule, "last_epoch", None) == 0:  # and not loaded from a checkpoint already
             self.save_schedule()
@@ -57,20 +46,19 @@ class Progress:
             rates = [{key: group[key] for key in _SCHEDULED if key in group} for group in self._schedule.optimizer.param_groups]
             self._saved[self.next] = copy.deepcopy((self._schedule.state_dict(), rates))
 
-    def train_to(self, end: int) -> Iterator[int]:
+    def train_to(self, end: int, start: int) -> Iterator[int]:
+        """In the round that begins at ``start``."""
         while self.next < end:
-            unknown = _schedulers_of(self._model) if self._has_jumped and self._schedule is None else self._unknown
-            steps, began = [each.last_epoch for each in unknown], time.monotonic()
-            self.next, self.has_trained, self._has_jumped = self.next + 1, True, False
-            yield self.next - 1
+            iteration, began = self.next, time.monotonic()
+            self.next, self.has_trained = iteration + 1, True
+            yield iteration
             self._seconds.append(time.monotonic() - began)
             self.pace = sum(self._seconds) / len(self._seconds)
-            for scheduler, before in zip(unknown, steps):
-                self._refuse_if_left_behind(scheduler, before)
-            self._unknown = [each for each, before in zip(unknown, steps) if each.last_epoch == before]
+            self.others.note_iteration(iteration, iteration == start)
 
     def jump_to(self, iteration: int) -> None:
-        self._has_jumped |= iteration != self.next
+        if iteration != self.next:
+            self.others.note_jump()
         if self._schedule is not None:
             start = self.next if iteration >= self.next else self._rewind(self._schedule, iteration)
             with warnings.catch_warnings():
@@ -92,16 +80,3 @@ class Progress:
         for group, saved in zip(schedule.optimizer.param_groups, rates):
             group.update(saved)
         return start
-
-    def _refuse_if_left_behind(self, scheduler: LRScheduler, steps_before: int) -> None:
-        counts_iterations = not isinstance(scheduler, torch.optim.lr_scheduler.ReduceLROnPlateau)
-        if (
-            counts_iterations
-            and steps_before + 1 == scheduler.last_epoch
-            and scheduler.last_epoch not in (self.next - 1, self.next)
-        ):
-            raise BraidError(
-                f"this site has jumped to iteration {self.next - 1}, and its {type(scheduler).__name__} was at step "
-                f"{steps_before}, so its rate is not the other sites': "
-                "give DiLoCo that scheduler as schedule=, and launch this site again"
-            )

@@ -13,7 +13,9 @@ from .._layout import log
 from .._steps._work import Work
 from .._steps.sync import Sync
 from ._common import Common, Exchange
+from ._epochs import Verdict
 from ._replica import Buffers
+from ._schedulers import CLAIM_LENGTH, Schedulers
 from .elastic import Elastic
 
 
@@ -48,8 +50,9 @@ class Rounds(Elastic):
 
     _new_sync = _Unwatched
 
-    def __init__(self, min_sites: int, options: Mapping[str, Any], **state: Any) -> None:
+    def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
         super().__init__(min_sites, options, **state)
+        self._schedulers = schedulers
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = False
@@ -70,6 +73,18 @@ class Rounds(Elastic):
         self.members = self._job.members if self._job.commits > 1 else []  # the first is the start
         self._lacks_seat = True
         return part
+
+    def _share(self) -> None:
+        self._schedulers.look_again()  # since a site is about to be compared with this one
+        super()._share()
+
+    def _claim(self) -> list[int]:
+        return self._schedulers.claim() + super()._claim()
+
+    def _judge(self, maxima: list[int]) -> Verdict:
+        counts, reason = self._schedulers.judge(maxima[:CLAIM_LENGTH])
+        self._leave_if(reason)
+        return super()._judge(maxima[CLAIM_LENGTH:]) if counts else Verdict.VOID
 
     @property
     def number(self) -> int:

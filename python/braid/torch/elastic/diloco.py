@@ -25,13 +25,10 @@ from ...errors import BraidError
 from ._common import Common, Exchange, Outer, copy_all
 from ._progress import Progress
 from ._rounds import Rounds
+from ._unfinished import LEFT_EARLY, Unfinished
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
-_LEFT_EARLY = (
-    "the loop was left before its end, so this site's model is its own, and differs from the other sites'. "
-    "For one model, resume every site from diloco.state_dict(), and let iterations() run to its end"
-)
 
 
 class DiLoCo:
@@ -95,8 +92,10 @@ class DiLoCo:
         self._outer.step()  # which gives it a state: a distributed checkpoint loads only what is there already
         self._outer.zero_grad()
         common.take_model()
-        self._rounds = Rounds(min_sites, {**(options or {}), "error_feedback": False}, common=common, outer=self._outer)
+        options = {**(options or {}), "error_feedback": False}
+        self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
         self.site, self.rank = self._rounds.site, self._rounds.rank
+        self._model, self._unfinished = model, Unfinished(self.site)
         self._is_resumed = self._has_begun = False
 
     @property
@@ -108,7 +107,7 @@ class DiLoCo:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
-        Raises as Elastic.attempts() does.
+        Raises as Elastic.attempts() does. A script that leaves them early must take state_dict(), or it ends with status 1.
         """
         if self._has_begun:
             raise BraidError("call iterations() once, and work out the epoch from the iteration, which may jump")
@@ -121,6 +120,7 @@ class DiLoCo:
 
     def state_dict(self) -> dict[str, Any]:
         """The common model, the outer optimizer and this site's own model. The iteration that was last yielded counts as done."""
+        self._unfinished.note_checkpoint()
         common = {"common": self._common.checkpoint(), "outer": self._outer.state_dict(), "round": self._rounds.number}
         return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
@@ -142,11 +142,19 @@ class DiLoCo:
     def _iterations(self, count: int) -> Iterator[int]:
         common, rounds, progress = self._common, self._rounds, self._progress
         common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
+        self._unfinished.begin()
         try:
-            yield from self._take_rounds(count)
+            for iteration in self._take_rounds(count):
+                self._unfinished.note_iteration()
+                yield iteration
         except GeneratorExit:
-            self._warn(_LEFT_EARLY)
+            self._unfinished.leave(self._model)
+            self._warn(LEFT_EARLY)
             raise
+        except BaseException:
+            self._unfinished.end()
+            raise
+        self._unfinished.end()
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
         if rounds.passed_over and common.iteration != count:
@@ -166,12 +174,14 @@ class DiLoCo:
                 exchange = None
                 progress.jump_to(common.iteration if trains else progress.next)
             if trains:
-                yield from progress.train_to(end if number == last else end - self._delay)
+                yield from progress.train_to(end if number == last else end - self._delay, common.iteration)
             names = list(common.weights) if number == last else fragments[number % len(fragments)]
-            exchange = exchange or Exchange(common, names, progress.has_trained)
+            if exchange is None:
+                exchange = Exchange(common, names, progress.has_trained)
+                progress.others.note_send(progress.has_trained)
             rounds.send(exchange, self._round_time())
             if trains:
-                yield from progress.train_to(end)
+                yield from progress.train_to(end, common.iteration)
             with attempt:
                 rounds.await_commit()
             if attempt.committed:

@@ -419,8 +419,14 @@ class Elastic:
     def _send_checks(self) -> None:
         self._replica.send()
         self._guard.send()
-        self._maxima = torch.tensor([self._token, *self._epochs.claim(self._iteration)], device="cpu")
+        self._maxima = torch.tensor([self._token, *self._claim()], device="cpu")
         self._sync.finish_with_backward(self._sync.all_reduce(self._maxima, "max"))
+
+    def _claim(self) -> list[int]:
+        return self._epochs.claim(self._iteration)
+
+    def _judge(self, maxima: list[int]) -> Verdict:
+        return self._epochs.judge(self._iteration, maxima)
 
     def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
         """Learn how an attempt ended, which began after so many commits."""
@@ -435,7 +441,7 @@ class Elastic:
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
             return
         token, *claims = self._maxima.tolist()
-        verdict = self._epochs.judge(self._iteration, claims)
+        verdict = self._judge(claims)
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(attempt, verdict)
             return
@@ -464,7 +470,7 @@ class Elastic:
                 f"it is in {spelt(self._epochs.call)} at iteration {self._iteration}, and that epoch or its state is not the members'. "
                 "Remove any checkpoint that it has just written. Every rank must make the same calls, and leave each loop at the same iteration"
             )
-        self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch than the members"))
+        self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch, or at another rate, than the members"))
 
     def _compare(self) -> None:
         """Naming a difference takes another step. If that fails, the states differ all the same."""

@@ -1,10 +1,25 @@
 """A DiLoCo site that jumps has the others' rate, or stops."""
 
+# ruff: noqa: F811 (the fixture is imported)
+
+import itertools
+import time
+
 import pytest
 import torch
+from conftest import PATIENT
+from sites import failed, sites  # noqa: F401
 
-import braid
+import braid.torch
 from braid.torch.elastic._progress import Progress
+
+ROUND, EPOCH, COUNT = 4, 10, 80
+STEPS = {  # how many a script gives its scheduler in an iteration, when that has taken so many
+    "once an epoch": lambda iteration, taken: iteration % EPOCH == 1,
+    "to warm up": lambda iteration, taken: iteration < 3,
+    "until it is level": lambda iteration, taken: iteration // EPOCH - taken,
+    "never": lambda iteration, taken: 0,
+}
 
 
 def scheduled():
@@ -22,22 +37,49 @@ def test_a_schedule_goes_back_though_its_optimizer_was_loaded_first():
     assert schedule.optimizer.param_groups[0]["lr"] == 0.25
 
 
-def trained_after_a_jump():
+def with_its_own_scheduler(rank, steps_it, gives_another):
+    """Each iteration adds the rate to the weight. The members dawdle until north is back."""
+    model = torch.nn.ParameterList([torch.zeros(1, dtype=torch.float64)])
+    (inner := torch.optim.SGD(model.parameters(), 1)).step()
+    given = torch.optim.lr_scheduler.ExponentialLR(inner, 1) if gives_another else None
+    own = torch.optim.lr_scheduler.ExponentialLR(inner, 0.9)
+    settings = {"inner_steps": ROUND, "delay": 0, "keep": 0, "outer": lambda weights: torch.optim.SGD(weights, 1)}
+    diloco = braid.torch.DiLoCo(model, min_sites=2, schedule=given, options={"timeout": PATIENT, "patience": PATIENT}, **settings)
+    has_returned = rank.site == "north" and rank.has("stopped")
+    for iteration in diloco.iterations(COUNT):
+        if has_returned:
+            rank.note("back")
+        elif rank.site == "north" and iteration == 2 * ROUND:
+            rank.stop_once("stopped")
+        time.sleep(0.5 * (iteration >= 2 * ROUND and not rank.has("back")))
+        for _ in range(STEPS[steps_it](iteration, own.last_epoch)):
+            own.step()
+        model[0].data += inner.param_groups[0]["lr"]
+        if given:
+            given.step()
+    return model[0].item()
+
+
+@pytest.mark.parametrize(
+    "steps_it, gives_another, is_right",
+    [("once an epoch", False, False), ("to warm up", True, False), ("until it is level", False, True), ("never", False, True)],
+)
+def test_no_training_at_a_wrong_rate_counts(sites, steps_it, gives_another, is_right):
+    sites.launch(with_its_own_scheduler, steps_it=steps_it, gives_another=gives_another)
+    sites.wait("stopped")
+    sites.kill("north")
+    sites.launch(with_its_own_scheduler, "north", steps_it=steps_it, gives_another=gives_another)
+    steps = itertools.accumulate(range(COUNT), lambda taken, iteration: taken + STEPS[steps_it](iteration, taken), initial=0)
+    right = pytest.approx(sum(0.9**taken for taken in list(steps)[1:]))
+    assert sites.result("east", "west") == right
+    assert sites.result("north") == right if is_right else failed(sites.ends("north"), "BraidError", "schedule=")
+
+
+def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     model, schedule = scheduled()
-    progress, trained = Progress(model, None, 4), []
-    progress.jump_to(25)
-    with pytest.raises(braid.BraidError, match="schedule="):
-        for iteration in progress.train_to(40):
-            trained.append(iteration)
-            if iteration % 10 == 9:
-                schedule.step()
-    return trained
-
-
-def test_a_scheduler_that_steps_once_an_epoch_stops_the_site():
-    assert trained_after_a_jump()[-1] == 29
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: diloco-rates-after-a-jump")
-def test_it_does_so_before_the_site_has_trained_at_a_wrong_rate():
-    assert trained_after_a_jump() == [25]
+    progress = Progress(model, None, 4)
+    progress.jump_to(24)
+    list(progress.train_to(28, 24))
+    progress.others.note_send(True)
+    counts, reason = progress.others.judge(progress.others.claim())
+    assert not counts and type(schedule).__name__ in reason

@@ -86,7 +86,11 @@ func TestAFounderThatAloneSharesNoStateIsRefused(t *testing.T) {
 }
 
 func TestDrawnFoundersAreRefusedJustIfTheirStatesDiffer(t *testing.T) {
-	for seed := range uint64(24) {
+	seeds := uint64(24)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 0))
 		founders, period := make([]founder, 3*(1+r.IntN(2))), 1+r.Uint64N(4)
 		for i := range founders {

@@ -27,7 +27,7 @@ func TestALateSiteGetsTheOthersAverageAndIsInTheNextStep(t *testing.T) {
 		perform(t, 3, 2, func(s *stage) {
 			jobs, groups := s.graced()
 			together(6, func(i int) {
-				jobs[i].SkipFounderCheck() // which would want the state that nobody has shared
+				jobs[i].SkipFounderCheck()                 // which would want the state that nobody has shared
 				for round, want := range []float32{2, 4} { // (3 + 5) / 4, and (3 + 5 + 12) / 5
 					time.Sleep(10 * time.Second)
 					late, began := i == 5 && round == 0, time.Now()

@@ -27,7 +27,11 @@ CHECKPOINT, MODEL = "torch.save(diloco.state_dict(), file)", "torch.save(model.s
 @pytest.mark.parametrize(
     "scripts",
     [
-        [("pass", "torch.save(1, file)", 1), ("diloco.state_dict()", MODEL, 1), ("pass", f"diloco.close(); sys.exit({MODEL})", 1)],
+        [
+            ("pass", "torch.save(1, file)", 1),
+            ("diloco.state_dict()", MODEL, 1),
+            ("pass", f"diloco.close(); sys.exit({MODEL})", 1),
+        ],
         [(CHECKPOINT, "", 0), ("pass", f"{CHECKPOINT}; model.state_dict()", 0), ("torch.save(1, file); sys.exit(3)", "", 3)],
     ],
 )

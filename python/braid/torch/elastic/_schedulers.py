@@ -78,7 +78,8 @@ class Schedulers:
         theirs = "no site that has not jumped can confirm that" if most == _NONE else f"the other sites' had taken {most}"
         return counts, (
             f"it has jumped to another iteration, its {names} had taken {self.sent} steps, and {theirs}. Give DiLoCo a scheduler "
-            "that steps in each iteration as schedule=, step any other until it is level with the iteration, and launch this site again"
+            "that steps in each iteration as schedule=, step any other until it is level with the iteration, "
+            "and launch this site again"
         )
 
     def _count(self) -> int:

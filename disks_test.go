@@ -228,6 +228,9 @@ func (a *actor) ask(f *wire.Frame) {
 		f.Advance()
 	}
 	reply := func(_ time.Time, answer panel.Answer) {
+		if s.forge != nil {
+			s.forge(q, &answer)
+		}
 		time.AfterFunc(delayBetween(from.Site, to), func() {
 			s.mu.Lock()
 			unplugged, strict := a.unplugged, s.strict

@@ -38,7 +38,8 @@ type stage struct {
 	relays    [][]*stagedRelay // by site and id
 	lives     uint64           // that they have begun
 	restarted []panel.Address
-	strict    bool // see refuseUnlisted
+	strict    bool                                // see refuseUnlisted
+	forge     func(panel.Question, *panel.Answer) // if set, it may change each answer
 	annals
 }
 

@@ -49,6 +49,8 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
+- **A relay that denies what it has stored can give a run two histories.** A job on one site hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died: the job must go on.
+  In run 2 they are cut off, founders have fenced them all, and it lies. So it is with a panel of three, of which one is silent and one denies an acceptance. No signature can show that nothing was signed. [Wider forms](bugs/relay-hides-a-run.md) are a known issue. This has had no independent reader.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 These follow from [keeping views and names at the relays](names.md).

@@ -166,7 +166,7 @@ func (j *Job) wills(now time.Time) []mesh.Will {
 	}
 	plain := j.joined && j.cfg.Hosts[j.rank][0] != self
 	if j.Owes() || (plain && slices.ContainsFunc(j.cfg.Hosts, func(site []mesh.Host) bool { return away(site[0]) })) {
-		return []mesh.Will{j.ledger.(*commit.Member).Will()}
+		return j.ledger.(*commit.Member).Wills()
 	}
 	return nil
 }

@@ -160,6 +160,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Send: j.sender(e.transport.PostState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
 		Paused: e.transport.Paused(now),
 	}
+	e.transport.Keys.Draw(ledger.Secret[:])
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
 	} else {

@@ -71,7 +71,7 @@ func (d *delegate) work() bool {
 		d.sumUpSite()
 		return d.found()
 	}
-	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, later) {
+	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, v.secret, later) {
 		return true
 	}
 	if v.fenced || e.failure != healthy {
@@ -106,7 +106,7 @@ func (d *delegate) decide(a *assembly) bool {
 		}
 	}
 	next, chosen := d.regroup(a, &g)
-	return chosen && e.learn(e.views.run, next)
+	return chosen && e.learn(e.views.run, e.views.secret, next)
 }
 
 // judgeLoss gives the job up once it has been hopeless for long enough.
@@ -374,7 +374,7 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}
-	d.site.failure, d.site.viewNews = e.failure, e.views.viewNews
+	d.site.failure, d.site.viewNews, d.site.toldSecret = e.failure, e.views.viewNews, e.cfg.secretFor(&e.views.viewNews)
 	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.sealing || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {

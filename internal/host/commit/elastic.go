@@ -503,6 +503,9 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 		p.founded = founded
 	}
 	e.follow(n)
+	if !n.vacant {
+		e.views.hearSecret(&e.cfg.Config, &n.viewNews)
+	}
 	if n.failure == lost && n.record.round == e.record.round {
 		e.failure = cmp.Or(e.failure, lost)
 	}
@@ -617,7 +620,8 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
-	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve()}
+	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve(),
+		toldSecret: e.cfg.secretFor(&e.views.viewNews)}
 }
 
 // tellDelegate sends a plain host's state to its delegate.

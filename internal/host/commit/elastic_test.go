@@ -2,7 +2,6 @@ package commit
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ type club struct {
 	mail   []func()
 	lives  uint64
 	relays *relays
+	older  []mesh.Host // these speak protocol 2
 }
 
 const clubTick = 10 * time.Millisecond
@@ -43,7 +43,7 @@ func (c *club) start(site mesh.Site) {
 	for _, from := range c.roster[site] {
 		c.lives++
 		send := func(to mesh.Host, msg []byte) {
-			msg = slices.Clone(msg)
+			msg = asCarried(msg, from, to, c.older)
 			c.mail = append(c.mail, func() {
 				if !c.cut[from] && !c.cut[to] && c.hosts[to].Receive(c.now, from, msg) != nil {
 					c.t.Fatalf("%v could not read a notice of %v", to, from)
@@ -59,7 +59,8 @@ func (c *club) start(site mesh.Site) {
 			}
 		}
 		c.hosts[from] = NewElastic(ElasticConfig{MinSites: 1, Weight: 1,
-			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives)}}, c.now)
+			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives),
+				Secret: secretOf(from, c.lives, c.older)}}, c.now)
 	}
 }
 

@@ -189,12 +189,20 @@ func (d *delegate) found() bool {
 	if d.founding.Replaced() {
 		e.Dismiss()
 	}
-	if !done || !e.learn(run, whole) {
+	if !done || !e.learn(run, d.secretOf(whole.Seats[0].Delegate.Host), whole) {
 		return false
 	}
 	d.unasked = e.strangers()
 	e.views.keeper.Inherit(d.founding)
 	return true
+}
+
+// secretOf returns the one that a founder tells.
+func (d *delegate) secretOf(founder mesh.Host) Secret {
+	if e := d.host; founder != e.cfg.Self {
+		return e.newsFrom(founder).secret
+	}
+	return d.site.toldSecret
 }
 
 // seekOwnJob gives up the job that this host has come back for, once the relays have no open run of it, or its hosts are all ready to found the next.

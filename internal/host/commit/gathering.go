@@ -82,6 +82,14 @@ func (g *gathering) found() (run panel.RunID, first panel.View, done bool) {
 	return run, first, done
 }
 
+// firstSecret returns the one that the first of the founders tells.
+func (g *gathering) firstSecret() Secret {
+	if p := g.remotes[0]; p != nil {
+		return p.state.secret
+	}
+	return g.cfg.Secret
+}
+
 func allReady(peers []*peer, past *memory) bool {
 	return !slices.ContainsFunc(peers, func(p *peer) bool {
 		return p.state == nil || !p.state.ready || (p.state.hasJoined && !p.state.sameView(&past.viewNews))

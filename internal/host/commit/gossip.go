@@ -113,7 +113,7 @@ func (m *Member) ofLastView(msg *message) bool {
 }
 
 func (m *Member) answer(to mesh.Host, msg *message) {
-	r := report{failure: m.failure, memory: m.pooled(nil)}
+	r := report{failure: m.failure, memory: m.pooled(nil), toldSecret: m.cfg.secretFor(&m.views.viewNews)}
 	m.scratch = r.append(m.scratch[:0])
 	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch, r.wholeFor(msg))
 }
@@ -145,6 +145,7 @@ func (m *Member) hear(p *peer, msg *message) {
 		m.failure = msg.failure
 	default:
 		m.remember(&msg.memory)
+		m.views.hearSecret(&m.cfg, &msg.viewNews)
 		m.gathering.hearOffers(msg.offers)
 		switch {
 		case msg.failure == lost && (!m.hasJoined || msg.run == m.views.run):

@@ -22,6 +22,7 @@ type Config struct {
 	Settings    uint64        // a hash of the job's configuration, which all members must share
 	Codec       uint8         // likewise, and apart so that the error can name it
 	Incarnation uint64        // random, for each Member
+	Secret      Secret        // likewise, and nobody can guess it: see secret.go
 	Generation  uint64        // greater for each Member of this job that one process makes
 	Patience    time.Duration // an open step aborts when a host has been silent this long
 
@@ -317,7 +318,7 @@ func (m *Member) lead() bool {
 		if m.gathering.founding.Replaced() {
 			m.Dismiss()
 		}
-		if !done || !m.learn(run, first) {
+		if !done || !m.learn(run, m.gathering.firstSecret(), first) {
 			return false
 		}
 		m.views.keeper.Inherit(m.gathering.founding)
@@ -377,7 +378,7 @@ func (m *Member) consultRelays() bool {
 	}
 	switch later, ok := v.keep(m.now); {
 	case ok:
-		return m.learn(v.run, later)
+		return m.learn(v.run, v.secret, later)
 	case !m.hasJoined:
 	case v.fenced:
 		if !m.round.own.voted || v.heardOut(m.now, m.cfg.Reading) {

@@ -73,7 +73,7 @@ func (m *Member) pooled(peers []*peer) (k memory) {
 	if k.hasJoined && v.stamp.View > k.stamp.View { // the relays have told of it
 		k = memory{hasJoined: true, view: m.hearsay.view, ledger: m.hearsay.ledger, viewNews: viewNews{stamp: v.stamp}, whole: &v.present}
 	}
-	k.run, k.refused, k.fenced, k.voters = v.run, Fault{}, v.fenced, v.voters
+	k.run, k.secret, k.refused, k.fenced, k.voters = v.run, v.secret, Fault{}, v.fenced, v.voters
 	k.sealing = k.sealing || (v.sealing && k.sameView(&v.viewNews))
 	return k
 }
@@ -84,7 +84,7 @@ func (m *Member) borrow() {
 	case k.whole == nil:
 		*v = views{}
 	case k.run != v.run || k.stamp != v.stamp:
-		v.enter(&m.cfg, k.run, *k.whole)
+		v.enter(&m.cfg, k.run, k.secret, *k.whole)
 		m.hearsay = stored{k.view, k.ledger}
 	}
 }
@@ -95,15 +95,15 @@ func (m *Member) free() bool {
 }
 
 // learn takes in a later view as relays keep it, and reports whether that has changed anything.
-func (m *Member) learn(run panel.RunID, whole panel.View) bool {
+func (m *Member) learn(run panel.RunID, secret Secret, whole panel.View) bool {
 	s, err := wire.Decode[stored](whole.State)
-	k := memory{hasJoined: true, view: s.view, ledger: s.ledger, viewNews: viewNews{run: run, stamp: whole.Stamp()}, whole: &whole}
+	k := memory{hasJoined: true, view: s.view, ledger: s.ledger, viewNews: viewNews{run: run, stamp: whole.Stamp(), secret: secret}, whole: &whole}
 	if err != nil || !k.fits(m.sites) {
 		return false
 	}
 	m.remember(&k)
 	if !m.hasJoined {
-		m.views.enter(&m.cfg, run, whole)
+		m.views.enter(&m.cfg, run, secret, whole)
 		m.hearsay = stored{k.view, k.ledger}
 	}
 	return true
@@ -144,7 +144,7 @@ func (m *Member) enter(k *memory) {
 		m.history.extend(k.view.first, k.ledger)
 	}
 	m.hasJoined, m.view, m.gathering.offers, m.roster = true, k.view, offers{}, nil
-	m.views.enter(&m.cfg, k.run, *k.whole)
+	m.views.enter(&m.cfg, k.run, k.secret, *k.whole)
 	m.views.sealed = !m.inView()
 	if m.delegate && k.view.entries[m.site].roster == m.rosterHash() {
 		m.roster = make([]uint64, len(m.locals))

@@ -66,6 +66,8 @@ type report struct {
 	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
 	held      mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
 	acceptor  acceptor[Fault]
+
+	toldSecret Secret `since:"3"` // see Config.secretFor
 }
 
 // failure says why a member has stopped.
@@ -109,7 +111,7 @@ func (r report) append(b []byte) []byte {
 func decode(b []byte) (*message, error) {
 	r := wire.NewReader(b)
 	m := &message{wire.Read[envelope](&r), wire.Read[report](&r)}
-	m.whole = readView(&r, m.stamp)
+	m.whole, m.secret = readView(&r, m.stamp), m.toldSecret
 	if m.whole != nil {
 		s, err := wire.Decode[stored](m.whole.State)
 		r.Require(err == nil)

@@ -41,7 +41,7 @@ func (r *reformer) reform(past *memory) bool {
 		m.failure = lost
 	}
 	next, chosen := v.proposer.Chosen()
-	return chosen && m.learn(v.run, next)
+	return chosen && m.learn(v.run, v.secret, next)
 }
 
 func (r *reformer) wish(past *memory) wish {

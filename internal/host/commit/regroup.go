@@ -124,12 +124,12 @@ func (r *record) draft() panel.View {
 }
 
 // learn takes in a later view as relays keep it, and reports whether that has changed anything.
-func (e *Elastic) learn(run panel.RunID, whole panel.View) bool {
+func (e *Elastic) learn(run panel.RunID, secret Secret, whole panel.View) bool {
 	r, err := wire.Decode[record](whole.State)
 	if err != nil || r.round <= e.record.round {
 		return false
 	}
-	e.views.enter(&e.cfg.Config, run, whole)
+	e.views.enter(&e.cfg.Config, run, secret, whole)
 	e.views.keeper.Keep(e.post.now, run, whole) // now, since a view with no seats stops this host
 	e.adopt(r)
 	return true
@@ -143,7 +143,7 @@ func (e *Elastic) follow(n *notice) {
 	case n.stamp.View == v.stamp.View:
 		e.adopt(n.record)
 	case n.whole != nil:
-		v.enter(&e.cfg.Config, n.run, *n.whole)
+		v.enter(&e.cfg.Config, n.run, n.secret, *n.whole)
 		e.adopt(n.record)
 	}
 	v.hear(&n.viewNews, n.whole)

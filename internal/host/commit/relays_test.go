@@ -11,7 +11,8 @@ import (
 // relays is a Cluster with two at each site, which answer at once.
 type relays struct {
 	rand    *rand.Rand
-	ignored panel.Verb // none answers it
+	ignored panel.Verb                          // none answers it
+	lie     func(panel.Question, *panel.Answer) // if set, it may change each answer
 	at      [mesh.MaxSites][2]relay
 }
 
@@ -44,6 +45,9 @@ func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answe
 	for id, relay := range r.at[site] {
 		if relay.Acceptor != nil && q.Verb != r.ignored && q.IsFor(uint8(id)) {
 			answers = append(answers, relay.Answer(q))
+			if r.lie != nil {
+				r.lie(q, &answers[len(answers)-1])
+			}
 		}
 	}
 	return answers

@@ -27,6 +27,8 @@ type viewNews struct {
 	// Between delegates only.
 	required uint64        // the newest panel that all the site's hosts require
 	voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
+
+	secret Secret `wire:"-"` // none once the run has met a host of protocol 2. It travels at the end of the message
 }
 
 func (n *viewNews) sameView(other *viewNews) bool {
@@ -67,6 +69,7 @@ func possibleView(v *panel.View) bool {
 type views struct {
 	viewNews
 	present  panel.View
+	signing  Secret // the run's, even if it is no longer told
 	site     mesh.Site
 	elastic  bool
 	cluster  Cluster
@@ -90,19 +93,22 @@ const (
 	asMover
 )
 
-// enter takes up a view, with no seal.
-func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
+// enter takes up a view, with no seal. The secret counts only if the run is new to it.
+func (v *views) enter(cfg *Config, run panel.RunID, secret Secret, view panel.View) {
 	if run != v.run {
 		// A delegate that has yet to join may come back to a run, and must not use a ballot twice.
 		cfg.runs++
+		keeping := cfg.naming(asKeeper)
+		keeping.Ask = func(to mesh.Site, q panel.Question) { cfg.Ask(to, secret.signViews(q)) }
 		asking := func(role uint64) succession.Config {
-			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask,
+			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: keeping.Ask,
 				Removed: func(voter panel.Voter) bool { return naming.RelayRemoved(cfg.Cluster, v.present, voter) }}
 		}
-		*v = views{site: cfg.Self.Site, elastic: cfg.elastic, cluster: cfg.Cluster, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
+		*v = views{site: cfg.Self.Site, elastic: cfg.elastic, cluster: cfg.Cluster, keeper: naming.NewKeeper(keeping),
 			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
+		v.signing, v.secret = secret, secret
 	}
-	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced}
+	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced, secret: v.secret}
 	v.proposer.Rest()
 	v.mover.Rest()
 }
@@ -137,7 +143,7 @@ func (v *views) require(moved panel.View) {
 
 // answered takes in a relay's answer, and reports whether there may be something to do about it. Most checks' answers say nothing new.
 func (v *views) answered(now time.Time, a *panel.Answer) bool {
-	if v.keeper == nil {
+	if v.keeper == nil || !v.genuine(a) {
 		return false
 	}
 	v.proposer.Answered(now, a)

@@ -1,30 +1,36 @@
 package commit
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Will sums up the member's ledger, for hosts of its view that it cannot wait to tell.
-func (m *Member) Will() mesh.Will {
+// Wills sum up the member's ledger, for hosts of its view that it cannot wait to tell.
+func (m *Member) Wills() []mesh.Will {
 	if f := m.round.refused; f.exists() {
-		return willOf(m.refusers(), m.ledger.aborted(f, false))
+		return m.views.willsOf(m.refusers(), m.ledger.aborted(f, false))
 	}
-	return willOf(m.view.id, m.ledger)
+	return m.views.willsOf(m.view.id, m.ledger)
 }
 
 // refusers stands for the view in a will whose last abort is only a refusal.
 func (m *Member) refusers() uint64 { return mix(m.view.id, 1) }
 
-func willOf(heir uint64, l ledger) mesh.Will {
+// willsOf returns one, or two if only some of the run's hosts have its secret.
+func (v *views) willsOf(heir uint64, l ledger) (wills []mesh.Will) {
 	w := mesh.Will{Next: l.next, Commits: l.commits, Since: l.since, ClosedAt: l.closedAt}
 	if len(l.runs) == 1 && !l.runs[0].fault.forgotten() {
 		w.Site, w.Cause = l.runs[0].fault.Site, uint8(l.runs[0].fault.Cause)
 	}
-	w.Seal = sealOf(heir, w)
-	return w
+	for _, secret := range v.secrets() {
+		w.Seal = secret.sealOf(heir, w)
+		wills = append(wills, w)
+	}
+	return wills
 }
 
 // faultIn returns what a will says of the aborts since its last commit.
@@ -35,12 +41,26 @@ func faultIn(w mesh.Will, self mesh.Site) Fault {
 	return Fault{Site: w.Site, Cause: Cause(w.Cause)}
 }
 
-// sealOf ties a will to its view, and to its contents, which a faulty relay might change.
-func sealOf(view uint64, w mesh.Will) uint64 {
-	for _, word := range []uint64{w.Next, w.Commits, w.Since, w.ClosedAt, uint64(w.Site), uint64(w.Cause)} {
-		view = mix(view, word)
+// sealOf ties a will to its heir, and to its contents. With no secret that shows only damage, and no lie.
+func (s Secret) sealOf(heir uint64, w mesh.Will) uint64 {
+	contents := []uint64{w.Next, w.Commits, w.Since, w.ClosedAt, uint64(w.Site), uint64(w.Cause)}
+	if s != (Secret{}) {
+		return binary.BigEndian.Uint64(s.sign(forWill, wire.AppendU64s(wire.AppendU64s(nil, heir), contents...)))
 	}
-	return view
+	for _, word := range contents {
+		heir = mix(heir, word)
+	}
+	return heir
+}
+
+// isFor reports whether one of the run's hosts has left a will for this heir.
+func (v *views) isFor(heir uint64, w mesh.Will) bool {
+	return slices.ContainsFunc(v.secrets(), func(s Secret) bool { return s.sealOf(heir, w) == w.Seal })
+}
+
+// mayLeadTo spares a running job the checking of other jobs' wills, at every tick: no step commits without this host.
+func (l *ledger) mayLeadTo(w mesh.Will) bool {
+	return w.Commits == l.commits || w.Commits == l.commits+1
 }
 
 // Relays show their wills a few at a time. So a job is not given up for want of an outcome while they still show new ones.
@@ -80,11 +100,11 @@ func (v *views) heardOut(now time.Time, r *Reading) bool {
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
 	m.cfg.Reading.note(now, w)
-	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next {
+	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next || !m.ledger.mayLeadTo(w) {
 		return
 	}
-	refused := w.Seal == sealOf(m.refusers(), w) && w.Next > m.Next()
-	if !refused && w.Seal != sealOf(m.view.id, w) {
+	refused := w.Next > m.Next() && m.views.isFor(m.refusers(), w)
+	if !refused && !m.views.isFor(m.view.id, w) {
 		return
 	}
 	l := ledger{next: w.Next, commits: w.Commits, since: w.Since, closedAt: w.ClosedAt}
@@ -151,13 +171,13 @@ func (e *Elastic) Wills(ended, away func(mesh.Host) bool) (wills []mesh.Will) {
 	}
 	for _, seat := range r.seats {
 		if lags(seat.Hosts, seat.id, r.steps.next) {
-			wills = append(wills, willOf(heirOf(r.job, seat.id, stillSeated), r.steps))
+			wills = append(wills, e.views.willsOf(heirOf(r.job, seat.id, stillSeated), r.steps)...)
 		}
 	}
 	for _, x := range r.exits {
 		// A site that has a seat again may have been mended, and its hosts have then not lost theirs.
 		if !r.sites().Has(x.site()) && lags(x.hosts, x.seat, maxCounter) {
-			wills = append(wills, willOf(heirOf(r.job, x.seat, r.fateOfExits()), ledger{commits: x.commits}))
+			wills = append(wills, e.views.willsOf(heirOf(r.job, x.seat, r.fateOfExits()), ledger{commits: x.commits})...)
 		}
 	}
 	return wills
@@ -176,7 +196,7 @@ func (r *record) fateOfExits() fate {
 // fateIn reports what a will says of this host's seat, if it is for that.
 func (e *Elastic) fateIn(w mesh.Will) (fate, bool) {
 	for f := range fates {
-		if w.Seal == sealOf(heirOf(e.record.job, e.standing.seat, f), w) {
+		if e.record.steps.mayLeadTo(w) && e.views.isFor(heirOf(e.record.job, e.standing.seat, f), w) {
 			return f, e.failure == healthy && e.standing.seat != 0
 		}
 	}

@@ -136,7 +136,7 @@ func TestAHostThatHasReadAWillIsOwedTheReasonUntilItHasThat(t *testing.T) {
 		steps[0].Abort(o.now, "a pause")
 		o.wait(3 * time.Second)
 		jobs[0].Leave(o.now)
-		o.sites[1].Access.Table[0].Wills = []mesh.Will{jobs[0].Ledger().(*commit.Member).Will()}
+		o.sites[1].Access.Table[0].Wills = jobs[0].Ledger().(*commit.Member).Wills()
 		o.wait(delay)
 		o.cut = 0
 		jobs[0].NoteDebts(o.now)

@@ -81,6 +81,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// Draw fills p with bytes that nobody can guess.
+func (r *Ring) Draw(p []byte) { r.credentials.Draw(p) }
+
 // Has reports whether there are keys for a host.
 func (r *Ring) Has(h mesh.Host) bool { return r.sessions[h] != nil }
 

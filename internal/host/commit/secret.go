@@ -1,0 +1,129 @@
+package commit
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A run's hosts sign what they leave with relays, so that no relay can make up a will or a view, or alter one.
+//
+// They sign with HMAC-SHA-256, under a secret of the run's own. Its first founder draws that, and it goes with every word of
+// the run from host to host, which relays cannot read. Only a host that has heard of a run from another acts on its wills
+// and views, so each has the secret by then. No certificate has a part in it, and so keys may be renewed or revoked meanwhile.
+//
+// A host of protocol 2 signs nothing, and its messages have no secret. Whoever hears one stops telling the secret, and takes what is
+// unsigned too; and so that spreads through the run. Only hosts have a say in it: a relay cannot pass a run off as an older one.
+
+// Secret is a run's. The zero value is none.
+type Secret [16]byte
+
+// purpose keeps a signature for one thing from passing for another's.
+type purpose uint8
+
+const (
+	forWill     purpose = iota + 1
+	forChosen           // a view that its run has come to
+	forProposed         // one that a ballot has proposed, and that may never be chosen
+)
+
+func (s Secret) sign(p purpose, text []byte) []byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte{byte(p)})
+	mac.Write(text)
+	return mac.Sum(nil)
+}
+
+// secretFor returns the one to tell with some news: its run's, or else the one that this host would found a run with.
+func (c *Config) secretFor(n *viewNews) Secret {
+	if n.run == (panel.RunID{}) {
+		return c.Secret
+	}
+	return n.secret
+}
+
+// hearSecret stops requiring signatures if a host that tells no secret is in the run, or is about to be.
+func (v *views) hearSecret(cfg *Config, n *viewNews) {
+	switch {
+	case n.secret != Secret{}:
+	case n.run == panel.RunID{}:
+		cfg.Secret, v.secret = Secret{}, Secret{}
+	case n.run == v.run:
+		v.secret = Secret{}
+	}
+}
+
+// secrets returns those with which a will of the run may be sealed.
+func (v *views) secrets() []Secret { return slices.Compact([]Secret{v.signing, v.secret}) }
+
+// A view's signature follows its State, which relays of any protocol keep as it is. So does its revision, which those of protocol 2 drop.
+const (
+	revisionSize, signatureSize = 4, 16
+	trailerSize                 = revisionSize + signatureSize
+)
+
+// occasion is all that a view is signed for.
+type occasion struct {
+	purpose purpose
+	run     panel.RunID
+	after   uint64 // the view whose successor is proposed,
+	ballot  panel.Ballot
+}
+
+func (s Secret) signatureOf(o occasion, view panel.View) []byte {
+	text := binary.BigEndian.AppendUint32(wire.Append(nil, wire.Oldest, o), view.Revision)
+	return s.sign(o.purpose, wire.Append(text, wire.Oldest, view))[:signatureSize]
+}
+
+func (s Secret) signed(o occasion, view panel.View) panel.View {
+	view.State = slices.Concat(view.State, binary.BigEndian.AppendUint32(nil, view.Revision), s.signatureOf(o, view))
+	return view
+}
+
+// verify undoes signed, and reports whether it could. Otherwise the view stays as it is.
+func (s Secret) verify(o occasion, view *panel.View) bool {
+	end := len(view.State) - trailerSize
+	if end < 0 {
+		return false
+	}
+	bare := *view
+	bare.State, bare.Revision = view.State[:end:end], binary.BigEndian.Uint32(view.State[end:])
+	if !hmac.Equal(view.State[end+revisionSize:], s.signatureOf(o, bare)) {
+		return false
+	}
+	*view = bare
+	return true
+}
+
+// signViews returns a question with its views signed.
+func (s Secret) signViews(q panel.Question) panel.Question {
+	if s == (Secret{}) || q.View.Number == 0 {
+		return q
+	}
+	if q.Verb == panel.Accept {
+		q.Successor = s.signed(occasion{forProposed, q.Run, q.View.Number, q.Ballot}, q.Successor)
+	}
+	q.View = s.signed(occasion{purpose: forChosen, run: q.Run}, q.View)
+	return q
+}
+
+// genuine reports whether an answer may be believed: a later view in it has been chosen, and
+// a successor that it says was accepted has been proposed in that ballot. It takes their signatures off.
+func (v *views) genuine(a *panel.Answer) bool {
+	r, ok := a.Record()
+	if !ok || a.Run != v.run {
+		return true
+	}
+	if r.View.Number > v.present.Number {
+		ok = v.signing.verify(occasion{purpose: forChosen, run: v.run}, &r.View)
+	}
+	if a.Verb == panel.Prepare && a.Refusal == panel.Granted && r.Accepted != (panel.Ballot{}) {
+		ok = v.signing.verify(occasion{forProposed, v.run, v.present.Number, r.Accepted}, &r.Successor) && ok
+	}
+	a.Records = []panel.Record{r}
+	return ok || v.secret == Secret{}
+}

@@ -38,7 +38,8 @@ type stage struct {
 	relays    [][]*stagedRelay // by site and id
 	lives     uint64           // that they have begun
 	restarted []panel.Address
-	strict    bool // see refuseUnlisted
+	strict    bool                                // see refuseUnlisted
+	forge     func(panel.Question, *panel.Answer) // if set, it may change each answer
 	annals
 }
 
@@ -357,7 +358,7 @@ func (p *pupil) step(input int64, padding int) error {
 		p.note(func() { p.sums += fmt.Sprint(sum[0], " ") })
 	}
 	if g.StateWanted() {
-		g.ShareState(append(make([]byte, padding), p.sums...))
+		g.ShareStateAfter(job.Commits(), append(make([]byte, padding), p.sums...))
 	}
 	if !s.Replayed() {
 		time.Sleep(time.Second)

@@ -225,14 +225,33 @@ func TestWhatIsNotAMachinesFaultCondemnsNone(t *testing.T) {
 	}
 }
 
+// A chunk whose packets a link loses several times over is rightly sent again. So where
+// links lose any, the count is of what the slow host gets twice or sends again.
 func TestASlowHostIsNamedAndSentNothingTwice(t *testing.T) {
-	s := beginLong(t, cluster(4, 2, 2))
+	t.Run("links lose packets", func(t *testing.T) {
+		slowOneHost(t, cluster(4, 2, 2), func(_ *script, slow *machine) uint64 {
+			stats := slow.process.host.core.Stats()
+			return stats.Duplicates + stats.Resent
+		})
+	})
+	t.Run("they lose none", func(t *testing.T) {
+		cfg := cluster(4, 2, 2)
+		sound := cfg.link(0, 1)
+		sound.loss = 0
+		cfg.link = func(int, int) linkSpec { return sound }
+		slowOneHost(t, cfg, func(s *script, _ *machine) uint64 { return s.stats().Duplicates })
+	})
+}
+
+func slowOneHost(t *testing.T, cfg config, twice func(s *script, slow *machine) uint64) {
+	s := beginLong(t, cfg)
 	job := s.train(4<<20, training{compute: time.Second})
 	s.commits(job, 1)
-	m, before := s.hostAt[1][1], s.stats()
+	m := s.hostAt[1][1]
+	before := twice(s, m)
 	s.slow(m, 1e6)
 	s.diagnosed(m, "too slow")
-	s.expect(s.stats().Duplicates == before.Duplicates, "%d messages arrived twice", s.stats().Duplicates-before.Duplicates)
+	s.expect(twice(s, m) == before, "%d messages arrived twice", twice(s, m)-before)
 	s.expect(len(s.shunned()) == 0, "shunned: %v", s.shunned())
 	s.cure(m)
 	s.until("its name is cleared", func() bool { return len(s.named()) == 0 })

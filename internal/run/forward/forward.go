@@ -250,7 +250,8 @@ func (f *Forwarder) call(ctx context.Context, program *socket, via braid.Addr, t
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, stream.Abort)()
-	if program.other, err = ask(stream, message{to, program.own}); err != nil {
+	program.other, err = ask(stream, message{to, program.own})
+	if err != nil {
 		stream.Abort()
 		return nil, err
 	}

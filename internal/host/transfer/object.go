@@ -25,6 +25,8 @@ const (
 	newsWords = 50 // fit one packet
 	// newsDelay lets one message tell of several pieces.
 	newsDelay = 10 * time.Millisecond
+	// gapForEachPair is about how often one pair of receivers has news, on a link where that is a notable part of the bytes.
+	gapForEachPair = 30 * time.Millisecond
 	// maxUnheard bounds the news that waits for a peer that has died. Further news is gathered until there is room.
 	maxUnheard = 32
 )
@@ -80,6 +82,8 @@ type listener struct {
 	told    int  // messages, in all
 	unheard int  // those not yet acknowledged
 	reading int  // pieces that are being read for it
+
+	quietUntil time.Time // see newsGap
 }
 
 // Offer makes this host the origin of an object, whose ID must be drawn at random. It borrows r until the object is closed and idle.
@@ -226,10 +230,30 @@ func (o *Object) startAgain(now time.Time, peer mesh.Host) {
 	}
 }
 
+// newsGap returns the least time between two pieces of news for a peer at a site. Every receiver
+// here tells every one there, so a link's news would otherwise grow with the square of their number.
+func (o *Object) newsGap(site mesh.Site) time.Duration {
+	if o.receiver == nil || site == o.service.transport.Self().Site {
+		return 0
+	}
+	pairs := 0
+	for _, l := range o.listeners {
+		if l.host.Site == site {
+			pairs += max(o.turns, 1)
+		}
+	}
+	return min(time.Duration(pairs-1)*gapForEachPair, queueTime)
+}
+
 // tell sends the news that peers are owed.
 func (o *Object) tell(now time.Time) {
 	for _, l := range o.listeners {
+		if !l.due && now.Before(l.quietUntil) {
+			o.service.transport.TickBy(l.quietUntil)
+			continue
+		}
 		for (l.due || len(l.untold.words) > 0) && l.unheard < maxUnheard {
+			l.quietUntil = now.Add(o.newsGap(l.host.Site))
 			l.told++
 			news := message{kind: kindHolds, name: o.name, digest: o.final, first: l.told}
 			if o.Whole() {

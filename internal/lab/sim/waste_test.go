@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -15,8 +14,8 @@ func crossings(t *testing.T, hostsEach int) (own, all float64) {
 	s := begin(t, cluster(sites, 1, hostsEach))
 	s.wait(2 * time.Second)
 	origin := s.hostAt[0][0]
-	_, copies := s.send(origin, size, s.others(origin, hostsEach))
-	t.Logf("%.2f copies, by purpose", copies)
+	took, copies := s.send(origin, size, s.others(origin, hostsEach))
+	t.Logf("%.2f s, and %.2f copies, by purpose", took, copies)
 	for _, n := range copies {
 		all += n
 	}
@@ -33,7 +32,7 @@ func TestLittleOfAnObjectIsSentAgain(t *testing.T) {
 }
 
 func TestASecondReceiverAtEachSiteCostsFewBytes(t *testing.T) {
-	known.Issue(t, "second-receiver-costs-headers", "copies in all")
+	t.Parallel()
 	if _, all := crossings(t, 2); all >= 1.15 {
 		t.Errorf("each site cost %.3f copies in all", all)
 	}

@@ -13,6 +13,9 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// maxFlights is how many of a message's transmissions can still be acknowledged.
 	maxFlights = 8
+	// The table can state little more than longestLag. A queue that long is taken for unknownLag.
+	longestLag = 6500 * time.Millisecond
+	unknownLag = 30 * time.Second
 	// A body shorter than leastLent costs less to copy than to lend.
 	leastLent = 1 << 10
 )
@@ -286,6 +289,9 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 	table := t.Access.Table
 	own, _ := access.Backlog(f.relay.Port())
 	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
+	if wait >= longestLag && f.message.Class != wire.Control {
+		wait = max(wait, unknownLag)
+	}
 	return 2 * wait // the queues may be growing, and the news of them is old
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -128,6 +129,9 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 			r.detours = append(r.detours, t.path(r, []mesh.Site{self, via, to}))
 		}
 	}
+	if t.cfg.Multipath {
+		r.avoidCrawl()
+	}
 	for _, planned := range t.plannedPaths(to) {
 		sites := append(append([]mesh.Site{self}, planned.Via...), to)
 		if planned.Rate > 0 && t.working(sites) {
@@ -137,6 +141,20 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 		}
 	}
 	return r
+}
+
+// avoidCrawl lets a far wider detour stand in for a shortest path that crawls. Control messages and acknowledgements
+// follow no plan, and those for what a detour carries would be more than such a link can.
+func (r *route) avoidCrawl() {
+	const wide = 16 * access.Crawl
+	if r.shortest == nil || !r.shortest.crawls() {
+		return
+	}
+	for _, p := range r.detours {
+		if p.capacity >= wide && (r.shortest.crawls() || p.rtt < r.shortest.rtt) {
+			r.shortest = p
+		}
+	}
 }
 
 func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {

@@ -187,6 +187,7 @@ type Transport struct {
 	attended    []*peer   // those that need hellos or keep-alives
 	busySince   time.Time // when the table began to show work; zero at rest
 	acking      []*peer   // those that are owed acknowledgements
+	echoing     []*peer   // those that will get them again
 	scouted     []*peer   // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
@@ -378,7 +379,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 		return Invalid
 	}
 	t.heard(now, p)
-	wait, verdict := f.Wait(), Used
+	wait, class, verdict := f.Wait(), f.Class(), Used
 	switch {
 	case typ == typeAck:
 		return t.acked(now, p, pkt.Payload)
@@ -391,6 +392,9 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	}
 	if pkt.Number != 0 {
 		t.acknowledge(now, p, pkt.Number, wait, verdict)
+	}
+	if class != wire.Control {
+		t.echoLater(now, p)
 	}
 	return verdict
 }
@@ -442,6 +446,7 @@ func (t *Transport) Tick(now time.Time) {
 		t.peers[h].confirmed = false
 	}
 	t.tickPeers(now)
+	t.tickEchoes(now)
 	t.tickFlights(now)
 	t.tickBackoffs(now)
 	t.tickScouts(now)

@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +29,47 @@ func TestDrawnCopiesAreExactOrChangeNothing(t *testing.T) {
 			perform(t, 2, 1, func(s *stage) { drawCopy(s, rand.New(rand.NewPCG(seed, 2))).run() })
 		})
 	}
+}
+
+// Folders are renamed and replaced, and links repointed, from the offered path down, before any of the receiver's operations on its disk.
+func TestDrawnCopiesLoseNothingWhenFoldersMove(t *testing.T) {
+	defer func() { diskFault = nil }()
+	for seed := *firstCopySeed; seed < *firstCopySeed+*copySeeds; seed++ {
+		t.Run(fmt.Sprint("copy-first=", seed), func(t *testing.T) {
+			r, span, moments := rand.New(rand.NewPCG(seed, 4)), copyAmidMoves(t, seed, nil), map[int]bool{}
+			for range 1 + r.IntN(4)/3 {
+				moments[span-min(r.IntN(span), r.IntN(span))] = true // more often late, when there is more to undo
+			}
+			copyAmidMoves(t, seed, moments)
+		})
+	}
+}
+
+// copyAmidMoves returns how many operations the receiver made.
+func copyAmidMoves(t *testing.T, seed uint64, moments map[int]bool) (operations int) {
+	source, world := t.TempDir(), t.TempDir()
+	mover, sent, err := filetree.NewMover(rand.New(rand.NewPCG(seed, 3)), world)
+	var mu sync.Mutex
+	diskFault = func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if operations++; moments[operations] {
+			mover.Move()
+		}
+		return nil
+	}
+	perform(t, 2, 1, func(s *stage) {
+		s.succeeds(errors.Join(err, sent.Write(source)))
+		s.offering(1, world+"/"+filetree.Offered)
+		outcome := s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "run", targets("in/"+filetree.Destination, "b"), CopyOptions{})
+		time.Sleep(time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		if wrong := mover.Judge(outcome == nil, true); wrong != nil || (outcome != nil && mover.Moves == nil) {
+			s.Errorf("after %q, with the outcome %v: %q", mover.Moves, outcome, wrong)
+		}
+	})
+	return operations
 }
 
 // drawnCopy is a copy of run, from site a to site b.

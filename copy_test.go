@@ -194,6 +194,62 @@ func TestAVanishedSenderGivesWayToAnother(t *testing.T) {
 	})
 }
 
+func TestADisplacedSenderDoesNotReplaceTheLaterCopy(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		a, b, in, later := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), files{"f": "later"}
+		s.offering(2, in)
+		outcome, second := make(chan error, 1), os.DirFS(s.folderOf(later))
+		s.failsWith(a.Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in, func() {
+			s.split(0)
+			go func() {
+				outcome <- b.Copy(s.Context(), second, "f", targets("in", "c"), CopyOptions{})
+				s.split()
+			}()
+		}), "f", targets("in", "c"), CopyOptions{}), "a later copy has written f")
+		s.succeeds(<-outcome)
+		s.holds(in, later)
+	})
+}
+
+func TestALinkToTheSourceIsReplaced(t *testing.T) {
+	for _, link := range []func(from, to string) error{os.Link, func(from, to string) error {
+		relative, _ := filepath.Rel(filepath.Dir(to), from)
+		return os.Symlink(relative, to)
+	}} {
+		perform(t, 2, 1, func(s *stage) {
+			shared := s.folderOf(files{"step/a": "nine"})
+			s.succeeds(errors.Join(os.Mkdir(shared+"/best", 0o700), os.Chmod(shared+"/step", 0o700), link(shared+"/step/a", shared+"/best/a"), link(shared+"/step/a", shared+"/b")))
+			a := s.bootForObjects(0)
+			s.offering(1, shared)
+			s.succeeds(a.Copy(s.Context(), os.DirFS(shared), "step", targets("in/best", "b"), CopyOptions{}))
+			s.succeeds(a.Copy(s.Context(), os.DirFS(shared), "step/a", targets("in/b", "b"), CopyOptions{}))
+			s.succeeds(os.WriteFile(shared+"/step/a", []byte("ten"), 0o600))
+			s.holds(shared, files{"step/a": "ten", "best/a": "nine", "b": "nine"})
+		})
+	}
+}
+
+func TestAnEndpointClosesOnlyOnceItsMergeIsOver(t *testing.T) {
+	defer func() { diskFault = nil }()
+	perform(t, 2, 1, func(s *stage) {
+		sent := files{"run/a": "new", "run/b": "new"}
+		source, in := s.folderOf(sent), s.folderOf(files{"run/a": "old", "run/b": "old"})
+		var merging atomic.Bool
+		diskFault = func() error {
+			if _, err := os.Stat(in + "/run/a"); err != nil || merging.Load() {
+				merging.Store(true)
+				time.Sleep(time.Second)
+			}
+			return nil
+		}
+		a, b := s.bootForObjects(0), s.offering(1, in)
+		go a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{Patience: 5 * time.Second})
+		s.until("the merge", merging.Load)
+		b.Close()
+		s.holds(in, sent)
+	})
+}
+
 func TestACopyThatItsSenderNoLongerHearsReplacesNothing(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		source, in := s.folderOf(files{"f": "new"}), s.folderOf(files{"f": "old"})

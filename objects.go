@@ -39,6 +39,7 @@ type objects struct {
 	published map[string]*publication
 	waiting   map[*talk]string // subscribers, and for which name
 	landing   map[*talk]string // copies that are coming, and to which path
+	arrivals  []arrival        // the latest copies that have begun to come, oldest first
 }
 
 type invitation struct {
@@ -75,6 +76,8 @@ type talk struct {
 	object  atomic.Pointer[transfer.Object]
 	resumed atomic.Bool
 	disk    parcel.Watch
+
+	committing atomic.Bool // a receiver is giving a copy its name
 
 	// What a receiver has heard since the invitation.
 	unanswered atomic.Int64  // reports since the origin last spoke
@@ -134,6 +137,7 @@ func (e *Endpoint) serveObjects() {
 			}
 		})
 	})
+	e.running.Go(e.finishCommits)
 }
 
 func (e *Endpoint) offload(work func(), done func(time.Time)) {

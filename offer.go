@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,22 @@ import (
 // yieldAfter is how long a copy's sender may be silent before another copy to that name takes its place.
 // It is less than the other waits for the lock.
 const yieldAfter = parcel.LockPatience * 3 / 5
+
+// commitPatience is how long a closing endpoint waits for a disk that hangs amid a copy's renames.
+const commitPatience = 10 * time.Second
+
+// maxArrivals is how many copies are remembered, in case their senders dial again.
+const maxArrivals = 4096
+
+// diskFault is nil but in tests, where it comes before each of a receiver's operations on its disk.
+var diskFault func() error
+
+// arrival is a copy that has held its destination's lock.
+type arrival struct {
+	id          uint64
+	destination string
+	overtaken   bool // a later copy has been given that name
+}
 
 // Folder is one in which other hosts may create and replace files, with [Endpoint.Copy]. They cannot read it.
 type Folder struct {
@@ -57,6 +72,7 @@ func (e *Endpoint) warnNotUndone(folder string, err error) {
 }
 
 func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
+	t.disk.Fault = diskFault
 	reporting, stop := context.WithCancel(e.closed)
 	defer stop()
 	go t.keepReporting(reporting)
@@ -103,15 +119,18 @@ func openOffered(folders []Folder, name, site string) (*os.Root, error) {
 func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) error {
 	name, within, _ := strings.Cut(i.To, "/")
 	var root *os.Root
+	var destination string
 	err := t.disk.Do(func() (err error) {
-		root, err = openOffered(folders, name, t.remote.Site)
+		if root, err = openOffered(folders, name, t.remote.Site); err == nil {
+			destination = parcel.Resolve(root, within)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	e, destination := t.endpoint, filepath.Join(root.Name(), within)
+	e := t.endpoint
 	t.disk.Warn = func(err error) { e.warnNotUndone(root.Name(), err) }
 	claiming, claimed := context.WithCancel(ctx)
 	go e.displaceSilent(claiming, destination, t)
@@ -121,9 +140,49 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		return err
 	}
 	defer landing.Close()
-	e.driver.Do(func(time.Time) { e.objects.landing[t] = destination })
+	var overtaken bool
+	e.driver.Do(func(time.Time) { e.objects.landing[t], overtaken = destination, e.objects.arrive(i.ID, destination) })
 	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
+	if overtaken {
+		landing.Discard()
+		return fmt.Errorf("a later copy has written %s while this one was interrupted", within)
+	}
 	return t.fill(ctx, i, landing)
+}
+
+// arrive remembers a copy. It reports whether that has been here before, and has been overtaken since.
+func (o *objects) arrive(id uint64, destination string) (overtaken bool) {
+	if n := slices.IndexFunc(o.arrivals, func(a arrival) bool { return a.id == id }); n >= 0 {
+		o.arrivals[n].destination = destination
+		return o.arrivals[n].overtaken
+	}
+	o.arrivals = append(o.arrivals[max(0, len(o.arrivals)+1-maxArrivals):], arrival{id: id, destination: destination})
+	return false
+}
+
+// overtake bars the other copies to a destination from coming back.
+func (o *objects) overtake(id uint64, destination string) {
+	for n, a := range o.arrivals {
+		if a.id != id && a.destination == destination {
+			o.arrivals[n].overtaken = true
+		}
+	}
+}
+
+// finishCommits keeps a closing endpoint until no folder is half merged, or its disk hangs. No commit begins once it is closed.
+func (e *Endpoint) finishCommits() {
+	<-e.closed.Done()
+	for busy := true; busy; {
+		busy = false
+		e.driver.Do(func(time.Time) {
+			for t := range e.objects.landing {
+				busy = busy || (t.committing.Load() && t.disk.Stalled() < commitPatience)
+			}
+		})
+		if busy {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
 }
 
 // displaceSilent hangs up on any other copy to a destination whose sender is silent, until ctx ends.
@@ -176,5 +235,12 @@ func (t *talk) commit(ctx context.Context, i invitation, landing *parcel.Landing
 		case <-ctx.Done():
 		}
 	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	e := t.endpoint
+	e.driver.Do(func(time.Time) { e.objects.overtake(i.ID, e.objects.landing[t]) }) // now, since Commit gives up the lock
+	t.committing.Store(true)
+	defer t.committing.Store(false)
 	return landing.Commit(ctx)
 }

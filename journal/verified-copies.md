@@ -9,6 +9,7 @@
 | A receiver makes each file once, and renames only what it has synced and read back with that digest | `parcel/verify.go` |
 | Each claim works in folders of its own, so no result depends on a lock | `parcel/claim.go` |
 | A merge touches only the copy's names, and those never hold old and new files together | `parcel/merge.go` |
+| A merge resolves each folder once, and deletes nothing old until the sender's names are seen to lead to those folders | `parcel/folders.go` |
 | An undo removes only what is still the copy's own, and replaces nothing | `parcel/undo.go` |
 
 ## Cost
@@ -34,6 +35,17 @@ Two tiny files took 33 to 47 s to enter a folder with 10,000 subfolders, and a f
 
 The merge is now in place. The price is that the folder [lacks files](bugs/folder-lacks-files-until-recovery.md) during the renames, and after a kill until recovery.
 
+## Folders that move
+
+Three checks in a row found a path that came to mean something else between two uses. Each fix had added one more comparison. Now nothing in the destination is reached by a path.
+
+- A merge opens each folder once, and renames through that. It keeps at most a sixteenth of the process's descriptors. Further folders are opened for each use, and must have their recorded identity.
+  If one of those is moved out of reach, or is in an overlay's lower layer, the copy fails and its old files are kept apart.
+- After the syncs, one check goes from the offered path down to every folder. A move that comes later is a move of a finished copy.
+- A lone file keeps the old one by a hard link, or else by `RENAME_EXCHANGE`. With neither it takes a whole merge, so its name is free for a moment.
+- Sending every copy through a merge would be one rule fewer. But a restart would then take apart a new folder that had appeared whole.
+- Recovery has no descriptors, so it searches for a moved folder by its inode number and birth time. With no birth time it does not, since a deleted folder's number is soon used again.
+
 ## Drawn tests
 
 ```sh
@@ -43,7 +55,8 @@ go test ./internal/host/parcel -run Drawn -seeds 2000 -first 20000 -timeout 0
 
 The first draws whole copies, with changes at either end, outages and kills. The second fails, starves or kills a receiver at any operation on its disk,
 and has another program write in the folder during merges and recoveries, and between them.
-A failure leaves the old tree, or the whole new one if it came after the last rename.
+Both also move folders and repoint links at every level, before any operation (`filetree.Mover`).
+A failure leaves the old tree. Only a kill after the last rename may leave the whole new one.
 
 ## Smaller things
 

@@ -6,6 +6,8 @@
 
 **Cause.** No call renames several files at once.
 
-**Open.** Swapping in a stand-in hid this, and [lost other programs' data](../verified-copies.md#a-design-that-failed-moving-the-folder-aside). Having SIGTERM wait for a merge would narrow it, and was not tried.
+**Open.** Swapping in a stand-in hid this, and [lost other programs' data](../verified-copies.md#a-design-that-failed-moving-the-folder-aside).
+
+**Fixed for a stop.** An endpoint that is closing waits for a merge, unless its disk hangs for 10 s (`TestAnEndpointClosesOnlyOnceItsMergeIsOver`). A kill or a loss of power remains.
 
 **Test.** `TestAKilledMergeLeavesAllTheFilesEvenBeforeRecovery`, which is expected to fail.

@@ -1,4 +1,4 @@
-# On NFS a merge may replace a file that has only just taken one of its names
+# With no hard links, a merge may replace a file that has only just taken one of its names
 
 **Showed.** Only in a test. Another program writes one of the copy's names between the receiver's look and its rename, and that file is replaced. An undo has the same gap.
 
@@ -6,6 +6,10 @@
 
 **Cause.** NFS has no `RENAME_NOREPLACE`.
 
-**Open.** A link and an unlink would close the gap for files. That was not tried: some FUSE file systems give each link its own inode number, so an undo would not know its own files.
+**Fix.** There the receiver links the file, which never replaces, and then unlinks its first name. A later try finishes one that was killed in between.
+Some FUSE file systems give each link its own inode number. An undo then takes the copy's files for another's, and keeps the old ones apart.
 
-**Test.** `TestAFileThatAppearsJustAfterTheLookIsNotReplaced`, which is expected to fail.
+**Still open** where the link is refused too: on a file system that has neither call, or when an undo on NFS puts back another user's file under `protected_hardlinks`.
+No other call gives a name to a whole file without replacing. Making it with `O_EXCL` and copying would show readers a part.
+
+**Test.** `TestOnNFSAFileThatAppearsAtTheLastMomentIsGivenBack`. Its twin `TestWithNoHardLinks...` is expected to fail. Real NFS was not tried.

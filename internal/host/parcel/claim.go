@@ -1,6 +1,7 @@
 package parcel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +28,13 @@ const LockPatience = 5 * time.Second
 // another's to its own before it uses it. The other can then change nothing more, and fails.
 type claim struct {
 	disk
-	offered disk
-	to      string // within the offered folder
-	name    string // the last part of that
-	partial string
-	lock    *os.File
-	id      uint64 // drawn at random, for the names of its own folders
+	offered  disk
+	to       string // within the offered folder
+	resolved string // the same, with no link on the way, as of the claim's last turn
+	name     string // the last part of that
+	partial  string
+	lock     *os.File
+	id       uint64 // drawn at random, for the names of its own folders
 }
 
 // hidden returns the name of something that Braid keeps for another name.
@@ -101,15 +103,55 @@ func (c *claim) checkLock() error {
 	return nil
 }
 
-// checkPlace fails if the folder that was opened no longer has its path.
+// checkPlace fails unless the offered path, and the destination's within it, still lead to the folders that were opened.
 func (c *claim) checkPlace() error {
 	return c.watch.Do(func() error {
-		named, err := c.offered.root.Stat(path.Dir(c.to))
-		if opened, _ := c.root.Stat("."); ifThere(err) == nil && !os.SameFile(opened, named) {
-			return fmt.Errorf("%s was moved or deleted during the copy", path.Dir(c.to))
+		within, err := c.offered.root.Stat(path.Dir(c.to))
+		if err := checkSame(c.root, within, err, path.Dir(c.to)); err != nil {
+			return err
 		}
-		return err
+		offered, err := os.Stat(c.offered.root.Name())
+		return checkSame(c.offered.root, offered, err, "the offered folder")
 	})
+}
+
+// checkSame compares an open folder with the results of a Stat.
+func checkSame(root *os.Root, named fs.FileInfo, unseen error, shown string) error {
+	opened, err := root.Stat(".")
+	if err := ifThere(cmp.Or(unseen, err)); err != nil || os.SameFile(opened, named) {
+		return err
+	}
+	return errMoved(shown)
+}
+
+// syncWay syncs the folders above the destination, since tryLock may have made any of them.
+func (c *claim) syncWay() (err error) {
+	for folder := c.to; folder != "." && err == nil; {
+		folder = path.Dir(folder)
+		if err = c.offered.syncFolders(folder); errors.Is(err, fs.ErrNotExist) {
+			return errMoved(folder)
+		}
+	}
+	return err
+}
+
+// Resolve returns the absolute path of a destination, with no link on the way to it.
+func Resolve(offered *os.Root, to string) string {
+	return filepath.Join(followLinks(filepath.Join(followLinks(offered.Name()), path.Dir(to))), path.Base(to))
+}
+
+// followLinks resolves as much of a path as exists.
+func followLinks(name string) string {
+	if working, err := os.Getwd(); err == nil && !filepath.IsAbs(name) {
+		name = working + "/" + name // Join would take ".." before the link that it follows
+	}
+	if resolved, err := filepath.EvalSymlinks(name); err == nil {
+		return resolved
+	}
+	if filepath.Dir(name) == name {
+		return name
+	}
+	return filepath.Join(followLinks(filepath.Dir(name)), filepath.Base(name))
 }
 
 // release gives up the lock, and removes the partial folder if that is empty.
@@ -142,7 +184,14 @@ type turn struct {
 // inTurn does work once all that came earlier for the same destination, one within it or one around it, is over.
 // So no copy sees a folder that another is merging into, and a late one cannot replace what has been confirmed since.
 func (c *claim) inTurn(ctx context.Context, work func() error) error {
-	own := &turn{filepath.Join(c.offered.root.Name(), c.to) + "/", make(chan struct{})}
+	own := &turn{over: make(chan struct{})}
+	if err := c.watch.Do(func() (err error) {
+		own.path = Resolve(c.offered.root, c.to) + "/"
+		c.resolved, err = filepath.Rel(followLinks(c.offered.root.Name()), own.path)
+		return err
+	}); err != nil {
+		return err
+	}
 	turns.Lock()
 	earlier := slices.Clone(turns.queue)
 	turns.queue = append(turns.queue, own)

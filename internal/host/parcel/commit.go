@@ -3,17 +3,16 @@ package parcel
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"path"
 )
 
-// plan returns the entries that need a rename, which are files and new folders, or why the place cannot take the copy. It follows no link.
-func (l *Landing) plan() (moves []Entry, err error) {
+// checkFit says why the place cannot take the copy. It follows no link.
+func (l *Landing) checkFit() error {
 	home, err := l.statFolder(".")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	exists := map[string]bool{} // the copy's folders that are there already
 	for i, e := range l.Entries {
@@ -24,27 +23,26 @@ func (l *Landing) plan() (moves []Entry, err error) {
 		info, err := l.look(name)
 		switch {
 		case err != nil:
-			return nil, l.blame(i, err)
+			return l.blame(i, err)
 		case info != nil && !e.Mode.IsDir() && (info.IsDir() || l.isLinkToFolder(info, shown)):
-			return nil, fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
+			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
 		case info == nil || !e.Mode.IsDir():
-			moves = append(moves, e)
 			continue
 		case info.Mode().Type() == fs.ModeSymlink:
-			return nil, fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
+			return fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
 		case !info.IsDir():
-			return nil, fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
+			return fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
 		}
 		folder, err := l.statFolder(name)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if folder.Mnt_id != home.Mnt_id || folder.Dev_major != home.Dev_major || folder.Dev_minor != home.Dev_minor {
-			return nil, fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
+			return fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
 		}
 		exists[e.Path] = true
 	}
-	return moves, nil
+	return nil
 }
 
 func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
@@ -57,18 +55,16 @@ func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
 // Commit gives a copy that has been verified its name, and syncs that. Once it has begun to, it no longer heeds ctx.
 func (l *Landing) Commit(ctx context.Context) error {
 	err := l.inTurn(ctx, func() error {
-		err := l.checkPlace()
-		if err == nil && !l.inPlace {
-			err = l.place(ctx)
-		}
-		for folder := l.to; folder != "." && err == nil; { // Land may have made any of them
-			folder = path.Dir(folder)
-			err = l.offered.syncFolders(folder)
-		}
-		if err != nil {
+		if err := l.checkPlace(); err != nil {
 			return err
 		}
-		return l.checkPlace()
+		if !l.inPlace {
+			return l.place(ctx)
+		}
+		if err := l.syncWay(); err != nil || l.isSource() {
+			return cmp.Or(err, l.checkPlace())
+		}
+		return changed(l.to)
 	})
 	if err == nil {
 		l.Discard()
@@ -80,30 +76,29 @@ func (l *Landing) place(ctx context.Context) error {
 	if err := cmp.Or(l.verifyAgain(ctx), l.checkLock()); err != nil {
 		return err
 	}
-	moves, err := l.plan()
-	if err != nil || len(moves) == 0 {
+	if err := l.checkFit(); err != nil {
 		return err
 	}
-	from, to := path.Join(l.staged(0), moves[0].Path), path.Join(l.name, moves[0].Path)
-	if len(moves) == 1 && !moves[0].Mode.IsDir() {
-		if err := l.rename(from, to); err != nil {
-			return err
-		}
-		return l.syncFolders(path.Dir(to))
-	}
 	m := l.newMerge()
+	defer m.closeFolders()
 	if err := m.describe(l.Entries, l.staged(0)); err != nil {
 		return err
 	}
-	if len(moves) == 1 { // one new folder needs no record, unless it must be taken back
-		if err := l.renameIfFree(from, to); err == nil {
-			if err := l.checkWhole(l.name); err != nil { // the partial folder was being deleted
-				return m.fail(errors.Join(err, m.begin()))
-			}
-			return l.syncFolders(path.Dir(to))
-		} else if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	if err := m.checkWay(); err != nil {
+		return err
+	}
+	err := errNeedsMerge
+	switch {
+	case len(m.renames) == 0:
+		err = cmp.Or(m.syncWay(), m.checkWay())
+	case len(m.renames) > 1:
+	case m.renames[0].IsDir:
+		err = m.placeFolder(path.Join(l.staged(0), m.renames[0].Path), m.renames[0])
+	default:
+		err = m.placeFile(path.Join(l.staged(0), m.renames[0].Path), fmt.Sprintf("%s/replaced-%016x", l.try, l.id), m.renames[0])
+	}
+	if err != errNeedsMerge {
+		return err
 	}
 	return m.run(l.staged(0), l.checkWhole)
 }

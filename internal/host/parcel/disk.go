@@ -7,9 +7,13 @@ import (
 	"os"
 	"path"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // shortagePatience is how long an operation waits for a free file descriptor.
@@ -29,8 +33,8 @@ func outlastShortage(operation func() error) error {
 
 // Watch tells a disk that hangs from one that is slow. Its zero value is ready, and goroutines may share it.
 type Watch struct {
-	Warn  func(error)  // if set, it is told of old files that were kept apart when an earlier copy was undone
-	fault func() error // in tests, it comes before each operation, and may fail it
+	Warn  func(error)  // if set, it is told of old files that were kept apart when an earlier copy was undone, or could not be deleted
+	Fault func() error // in tests, it comes before each operation, and may fail it
 
 	mu      sync.Mutex
 	pending int
@@ -42,8 +46,8 @@ func (w *Watch) Do(operation func() error) error {
 	w.count(1)
 	defer w.count(-1)
 	return outlastShortage(func() error {
-		if w.fault != nil {
-			if err := w.fault(); err != nil {
+		if w.Fault != nil {
+			if err := w.Fault(); err != nil {
 				return err
 			}
 		}
@@ -107,6 +111,54 @@ func (d disk) statFolder(name string) (s unix.Statx_t, err error) {
 	return s, err
 }
 
+// folderInfo adds a folder's birth time, since a new folder often gets a deleted one's inode number.
+type folderInfo struct {
+	fs.FileInfo
+	born, device uint64
+}
+
+// identity tells a folder from others, and a file from others and from its own later versions. It is 0 for nothing.
+func identity(info fs.FileInfo) uint64 {
+	switch {
+	case info == nil:
+		return 0
+	case info.IsDir():
+		return xxh3.Hash(wire.AppendU64s(nil, info.Sys().(*syscall.Stat_t).Ino, info.(folderInfo).born))
+	}
+	return stamp(info)
+}
+
+// identify is look, with all that identity needs.
+func (d disk) identify(name string) (fs.FileInfo, error) {
+	info, err := d.look(name)
+	if info == nil || !info.IsDir() {
+		return info, err
+	}
+	s, err := d.statFolder(name)
+	return folderInfo{info, uint64(s.Btime.Sec)*1e9 + uint64(s.Btime.Nsec), unix.Mkdev(s.Dev_major, s.Dev_minor)}, ifThere(err)
+}
+
+// is reports whether info describes the open folder itself.
+func (d disk) is(info fs.FileInfo) (bool, error) {
+	own, err := d.look(".")
+	return os.SameFile(own, info), err
+}
+
+// openFolder opens what identify has found, or fails with fs.ErrNotExist if that has lost the name since.
+func (d disk) openFolder(name string, found fs.FileInfo) (root *os.Root, err error) {
+	if err := d.watch.Do(func() (err error) {
+		root, err = d.root.OpenRoot(name)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if same, err := (disk{root, d.watch}).is(found.(folderInfo).FileInfo); !same {
+		root.Close()
+		return nil, cmp.Or(err, fs.ErrNotExist)
+	}
+	return root, nil
+}
+
 func (d disk) list(folder string) (names []string, err error) {
 	err = d.with(folder, unix.O_DIRECTORY, 0, func(f *os.File) (err error) {
 		names, err = f.Readdirnames(0)
@@ -121,27 +173,6 @@ func (d disk) mkdir(name string, mode fs.FileMode) error {
 
 func (d disk) rename(from, to string) error {
 	return d.watch.Do(func() error { return d.root.Rename(from, to) })
-}
-
-var renameat2, plainRename = unix.Renameat2, (*os.Root).Rename // tests replace them
-
-// renameIfFree fails with fs.ErrExist if something has the name. Where a rename cannot see to that, as on NFS, it looks first.
-func (d disk) renameIfFree(from, to string) error {
-	return d.with(path.Dir(from), unix.O_PATH|unix.O_DIRECTORY, 0, func(source *os.File) error {
-		target, err := d.root.OpenFile(path.Dir(to), unix.O_PATH|unix.O_DIRECTORY, 0)
-		if err != nil {
-			return err
-		}
-		defer target.Close()
-		err = renameat2(int(source.Fd()), path.Base(from), int(target.Fd()), path.Base(to), unix.RENAME_NOREPLACE)
-		if err == nil || ifSupported(err) != nil {
-			return os.NewSyscallError("renameat2", err)
-		}
-		if _, err := d.root.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fs.ErrExist)
-		}
-		return plainRename(d.root, from, to)
-	})
 }
 
 // removeIfEmpty removes nothing but an empty folder.

@@ -75,7 +75,7 @@ func (b *bench) receive(watch *Watch) (*Landing, error) {
 }
 
 func (b *bench) copy(fault func() error) error {
-	l, err := b.receive(&Watch{fault: fault})
+	l, err := b.receive(&Watch{Fault: fault})
 	if l == nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (b *bench) commit(fault func() error) error {
 	watch := new(Watch)
 	l := must(b.receive(watch))
 	defer l.Close()
-	watch.fault = fault
+	watch.Fault = fault
 	return l.Commit(b.Context())
 }
 
@@ -301,7 +301,7 @@ func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
 			if int(count.Add(1)) == at {
 				before := backups()
 				b.killed = true                       // the other machine's undo is
-				stall := &Watch{fault: func() error { // it gets as far as putting one file back
+				stall := &Watch{Fault: func() error { // it gets as far as putting one file back
 					if backups() < before {
 						return context.Canceled
 					}

@@ -22,8 +22,9 @@ import (
 //	.braid-partial-HASH/lock
 //	.braid-partial-HASH/try-STAMP-ID/data      the file or folder, to be renamed
 //	.braid-partial-HASH/try-STAMP-ID/pieces    8 bytes of each piece's hash, once it has been written
+//	.braid-partial-HASH/try-STAMP-ID/replaced-ID    the file that a lone one has just replaced (lone.go)
 //
-// Neither is synced until the end. A later try with the same stamp renames the folder, so that the earlier can no longer
+// None is synced until the end. A later try with the same stamp renames the folder, so that the earlier can no longer
 // reach it, and keeps the pieces that still have their hashes. Any other try is thrown away.
 const (
 	partialPrefix = ".braid-partial-"
@@ -62,7 +63,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
 	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
-	_, err = l.plan()
+	err = l.checkFit()
 	if err == nil {
 		err = l.prepare(ctx, alike)
 	}

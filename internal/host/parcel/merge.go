@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"syscall"
 )
 
 // A folder that exists takes several renames to fill. It never moves, and only the copy's own names in it are touched.
@@ -25,6 +24,7 @@ import (
 //	.braid-merging-HASH/ID/withdrawn-N    entry N, once an undo has taken it out again
 //
 // Every rename is from or to ID, so a merge can make no more once another claim has renamed that.
+// Nothing old is deleted until all is synced, and a last check has shown that the destination's name leads to the folders that were filled.
 const mergingPrefix = ".braid-merging-"
 
 // change is what the record says of one of the copy's entries.
@@ -34,26 +34,13 @@ type change struct {
 	Old, New uint64 // the identities of what had the name, and of what was staged
 }
 
-// folderInfo adds a folder's birth time, since a new folder often gets a deleted one's inode number.
-type folderInfo struct {
-	fs.FileInfo
-	born uint64
-}
-
-// identity tells a folder from others, and a file from others and from its own later versions. It is 0 for nothing.
-func identity(info fs.FileInfo) uint64 {
-	switch {
-	case info == nil:
-		return 0
-	case info.IsDir():
-		return ^info.Sys().(*syscall.Stat_t).Ino ^ info.(folderInfo).born
-	}
-	return stamp(info)
-}
+func (c change) isOldFolder() bool { return c.IsDir && c.Old != 0 }
 
 type merge struct {
 	*claim
-	changes                     []change // in the manifest's order
+	changes                     []change          // in the manifest's order
+	renames                     []change          // those of them that need one: files and new folders, in folders that exist
+	folders                     map[string]folder // by entry (folders.go)
 	top, work, record, new, old string
 	warning                     error // names what an undo could not put back
 }
@@ -61,20 +48,10 @@ type merge struct {
 func (c *claim) newMerge() *merge {
 	top := hidden(mergingPrefix, c.name)
 	work := fmt.Sprintf("%s/%016x", top, c.id)
-	return &merge{claim: c, top: top, work: work, record: work + "/record", new: work + "/new", old: work + "/old"}
+	return &merge{claim: c, folders: map[string]folder{}, top: top, work: work, record: work + "/record", new: work + "/new", old: work + "/old"}
 }
 
-// identify is look, with all that identity needs.
-func (m *merge) identify(name string) (fs.FileInfo, error) {
-	info, err := m.look(name)
-	if info == nil || !info.IsDir() {
-		return info, err
-	}
-	s, err := m.statFolder(name)
-	return folderInfo{info, uint64(s.Btime.Sec)*1e9 + uint64(s.Btime.Nsec)}, ifThere(err)
-}
-
-// find returns what has each of the copy's paths below top. It follows no link.
+// find returns what has each of the copy's paths below one of the claim's own. It follows no link.
 func (m *merge) find(top string) (map[string]fs.FileInfo, error) {
 	found := map[string]fs.FileInfo{}
 	for i, c := range m.changes {
@@ -92,7 +69,7 @@ func (m *merge) find(top string) (map[string]fs.FileInfo, error) {
 	return found, nil
 }
 
-// describe notes what is staged, and what has its names.
+// describe notes what is staged, and what has its names. It holds each folder that is there, or else the one that is staged.
 func (m *merge) describe(entries []Entry, staged string) error {
 	for _, e := range entries {
 		m.changes = append(m.changes, change{Path: e.Path, IsDir: e.Mode.IsDir()})
@@ -101,14 +78,33 @@ func (m *merge) describe(entries []Entry, staged string) error {
 	if err != nil {
 		return err
 	}
-	there, err := m.find(m.name)
+	existed := map[string]bool{}
 	for i, c := range m.changes {
-		if info := there[c.Path]; info != nil && info.IsDir() != c.IsDir {
-			return m.blame(c, fs.ErrExist)
+		var there fs.FileInfo
+		if i == 0 || existed[path.Dir(c.Path)] {
+			there, err = m.occupant(c.Path)
 		}
-		m.changes[i].Old, m.changes[i].New = identity(there[c.Path]), identity(coming[c.Path])
+		switch own := coming[c.Path]; {
+		case err != nil:
+		case own == nil || own.IsDir() != c.IsDir:
+			err = fs.ErrNotExist
+		case there != nil && there.IsDir() != c.IsDir:
+			err = fs.ErrExist
+		case c.IsDir && there == nil:
+			err = m.hold(c.Path, m.disk, path.Join(staged, c.Path), own, m.hasRoom())
+		case c.IsDir:
+			existed[c.Path] = true
+			err = m.at(c.Path, func(in disk, name string) error { return m.hold(c.Path, in, name, there, m.hasRoom()) })
+		}
+		if err != nil {
+			return m.blame(c, err)
+		}
+		m.changes[i].Old, m.changes[i].New = identity(there), identity(coming[c.Path])
+		if !existed[c.Path] && (i == 0 || existed[path.Dir(c.Path)]) {
+			m.renames = append(m.renames, m.changes[i])
+		}
 	}
-	return err
+	return nil
 }
 
 // run moves in all that is staged, or undoes its work. check has the last word on what is staged.
@@ -118,15 +114,26 @@ func (m *merge) run(staged string, check func(top string) error) error {
 		func() error { return m.rename(staged, m.new) },
 		m.moveOut,
 		func() error { return check(m.new) },
+		m.checkWay,
 		m.moveIn,
-		m.checkPresent,
-		m.markDone,
+		m.syncWay,
+		func() error { return m.checkEntries(func(change) bool { return true }) },
+		m.checkPlace,
 	} {
 		if err := step(); err != nil {
 			return m.fail(err)
 		}
 	}
-	return m.clear()
+	if err := cmp.Or(m.markDone(), m.syncFolders(m.work)); err != nil {
+		if stuck := persist(func() error { return ifThere(m.rename(m.record+doneSuffix, m.record)) }); stuck != nil {
+			return errors.Join(err, stuck)
+		}
+		return m.fail(err)
+	}
+	if err := persist(m.clear); err != nil && m.watch.Warn != nil { // the copy has succeeded all the same
+		m.watch.Warn(fmt.Errorf("delete the files that a copy to %s has replaced: %w", m.to, err))
+	}
+	return nil
 }
 
 // begin syncs the record, and the pointer by which Recover finds it.
@@ -136,7 +143,7 @@ func (m *merge) begin() error {
 	} else if err != nil {
 		return err
 	}
-	if err := cmp.Or(m.mkdir(m.work, 0o700), m.mkdir(m.old, 0o700), m.writePointer()); err != nil {
+	if err := cmp.Or(m.mkdir(m.work, 0o700), m.writePointer()); err != nil {
 		return err
 	}
 	var record bytes.Buffer
@@ -145,40 +152,32 @@ func (m *merge) begin() error {
 }
 
 func (m *merge) moveOut() error {
-	changed := map[string]bool{m.old: true}
+	made := map[string]bool{m.work: true}
+	var left []string
 	for _, c := range m.changes {
 		if c.IsDir || c.Old == 0 {
 			continue
 		}
-		from, to := path.Join(m.name, c.Path), path.Join(m.old, c.Path)
-		if err := m.makeFolder(path.Dir(to), changed); err != nil {
+		to := path.Join(m.old, c.Path)
+		if err := m.makeFolder(path.Dir(to), made); err != nil {
 			return err
 		}
 		if err := m.moveAside(c, to); err != nil {
 			return m.blame(c, err)
 		}
-		changed[path.Dir(from)] = true
+		left = append(left, c.Path)
 	}
-	return m.syncAll(changed)
+	names := slices.Sorted(maps.Keys(made))
+	return cmp.Or(inParallel(context.Background(), syncers, len(names), func(_, i int) error { return m.syncFolders(names[i]) }), m.syncHolders(left))
 }
 
-// moveAside frees a file's name. It fails if another program has put a folder there, or has replaced the file's folder with its own.
+// moveAside frees a file's name. It fails if another program has put a folder there.
 func (m *merge) moveAside(c change, to string) error {
-	if err := ifThere(m.rename(path.Join(m.name, c.Path), to)); err != nil {
+	if err := ifThere(m.take(c.Path, to)); err != nil {
 		return err
 	}
-	switch info, err := m.look(to); {
-	case info == nil:
-		return err
-	case info.IsDir():
-		return fs.ErrExist
-	case identity(info) == c.Old:
-		return nil
-	}
-	within := path.Dir(c.Path)
-	parent := m.changes[max(0, slices.IndexFunc(m.changes, func(p change) bool { return p.Path == within }))]
-	info, err := m.identify(path.Join(m.name, within))
-	if err == nil && parent.Old != 0 && identity(info) != parent.Old {
+	info, err := m.look(to)
+	if info != nil && info.IsDir() {
 		return fs.ErrExist
 	}
 	return err
@@ -188,20 +187,6 @@ func (m *merge) moveAside(c change, to string) error {
 const displaceTries = 100
 
 func (m *merge) displaced(n int) string { return fmt.Sprintf("%s/displaced-%d", m.work, n) }
-
-// checkPresent fails if an entry is missing. Others may write a file as soon as it has its name, so sizes prove nothing.
-func (m *merge) checkPresent() error {
-	there, err := m.find(m.name)
-	if err != nil {
-		return err
-	}
-	for _, c := range m.changes {
-		if info := there[c.Path]; info == nil || info.IsDir() != c.IsDir {
-			return m.blame(c, fs.ErrNotExist)
-		}
-	}
-	return nil
-}
 
 // makeFolder makes a folder, and those above it up to one that has been made. MkdirAll would bring back a merge that was taken over.
 func (m *merge) makeFolder(name string, made map[string]bool) error {
@@ -214,31 +199,35 @@ func (m *merge) makeFolder(name string, made map[string]bool) error {
 
 // moveIn moves a new folder whole, unless another program has made it meanwhile.
 func (m *merge) moveIn() error {
-	changed, moved := map[string]bool{}, map[string]bool{}
+	moved := map[string]bool{}
+	var named []string
 	for n, c := range m.changes {
 		moved[c.Path] = moved[path.Dir(c.Path)]
-		if moved[c.Path] || (c.IsDir && c.Old != 0) {
+		if moved[c.Path] || c.isOldFolder() {
 			continue
 		}
-		to := path.Join(m.name, c.Path)
-		err := m.renameIfFree(path.Join(m.new, c.Path), to)
+		err := m.put(path.Join(m.new, c.Path), c.Path)
 		for try := 0; try < displaceTries && !c.IsDir && errors.Is(err, fs.ErrExist); try++ {
 			if err := m.moveAside(c, m.displaced(n)); err != nil {
 				return m.blame(c, err)
 			}
-			err = m.renameIfFree(path.Join(m.new, c.Path), to)
+			err = m.put(path.Join(m.new, c.Path), c.Path)
 		}
-		moved[c.Path], changed[path.Dir(to)] = err == nil, true
+		moved[c.Path], named = err == nil, append(named, c.Path)
 		if c.IsDir && errors.Is(err, fs.ErrExist) {
-			if info, _ := m.look(to); info != nil && info.IsDir() {
-				continue
-			}
+			err = m.at(c.Path, func(in disk, name string) error {
+				info, err := in.identify(name)
+				if err != nil || info == nil || !info.IsDir() {
+					return cmp.Or(err, fs.ErrExist)
+				}
+				return m.hold(c.Path, in, name, info, m.hasRoom())
+			})
 		}
 		if err != nil {
 			return m.blame(c, err)
 		}
 	}
-	return m.syncAll(changed)
+	return m.syncHolders(named)
 }
 
 func (m *merge) blame(c change, err error) error {
@@ -248,20 +237,26 @@ func (m *merge) blame(c change, err error) error {
 	return fmt.Errorf("replace %s: %w", path.Join(m.to, c.Path), cmp.Or(errors.Unwrap(err), err))
 }
 
-func (m *merge) syncAll(folders map[string]bool) error {
-	names := slices.Sorted(maps.Keys(folders))
-	return inParallel(context.Background(), syncers, len(names), func(_, i int) error { return m.syncFolders(names[i]) })
+// syncHolders syncs the folders that hold some entries.
+func (m *merge) syncHolders(entries []string) error {
+	byHolder := map[string]string{}
+	for _, entry := range entries {
+		byHolder[path.Join(entry, "..")] = entry
+	}
+	entries = slices.Sorted(maps.Values(byHolder))
+	return inParallel(context.Background(), syncers, len(entries), func(_, i int) error {
+		return m.at(entries[i], func(in disk, _ string) error { return in.syncFolders(".") })
+	})
 }
 
-// markDone is the one step after which the folder is left as it is.
-func (m *merge) markDone() error { return m.rename(m.record, m.record+".done") }
+const doneSuffix = ".done"
+
+// markDone is the one step after which recovery leaves the folder as it is. It must be synced before clear.
+func (m *merge) markDone() error { return m.rename(m.record, m.record+doneSuffix) }
 
 // clear removes what is left of a merge that has no record.
 func (m *merge) clear() error {
-	err := m.syncFolders(m.work)
-	if err == nil {
-		err = m.removeAll(m.work)
-	}
+	err := m.removeAll(m.work)
 	if isHeldOpen(err) { // a later copy removes it
 		err = m.rename(m.work, fmt.Sprintf("%s/%s-%016x", m.partial, tryPrefix, rand.Uint64()))
 	}

@@ -141,6 +141,7 @@ func TestRecoveryFindsAMergeBelowAFolderThatItMayNotWrite(t *testing.T) {
 	b.to = "team/run"
 	must(0, os.Chmod(b.target+"/team", 0o777))
 	must(0, os.Chmod(b.target, 0o555))
+	must(0, os.Chmod(filepath.Dir(b.target), 0o755)) // an agent can reach the path that it offers
 	defer os.Chmod(b.target, 0o700)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -189,18 +190,41 @@ func TestAKilledMergeLeavesAllTheFilesEvenBeforeRecovery(t *testing.T) {
 	b.holds("run/a", "olda")
 }
 
-func TestAFileThatAppearsJustAfterTheLookIsNotReplaced(t *testing.T) {
-	known.Issue(t, "nfs-rename-replaces-a-newcomer", "run/c. holds")
+// failAfterANewcomer has a file take a name just before the call that gives that to the copy's, which then fails.
+func failAfterANewcomer(t *testing.T, links bool) {
 	b := newBench(t, checkpoint("new", "a", "c"), checkpoint("old", "a"), false)
-	defer func() { plainRename = (*os.Root).Rename }()
-	plainRename = func(root *os.Root, from, to string) error {
-		if to == "run/c" {
-			b.save(to, "other")
+	defer func() { linkat, replace = unix.Linkat, unix.Renameat }()
+	var saved, failed atomic.Bool
+	intrude := func(to string) {
+		if to == "c" && !saved.Swap(true) {
+			b.save("run/c", "other")
 		}
-		return root.Rename(from, to)
 	}
-	b.copy(nil)
+	replace = func(source int, from string, target int, to string) error {
+		intrude(to)
+		return unix.Renameat(source, from, target, to)
+	}
+	linkat = func(source int, from string, target int, to string, flags int) error {
+		if !links {
+			return unix.EPERM
+		}
+		intrude(to)
+		return unix.Linkat(source, from, target, to, flags)
+	}
+	b.commit(func() error {
+		if text, _ := b.root.ReadFile("run/c"); string(text) == "newc" && !failed.Swap(true) {
+			return unix.EIO
+		}
+		return nil
+	})
 	b.holds("run/c", "other")
+}
+
+func TestOnNFSAFileThatAppearsAtTheLastMomentIsGivenBack(t *testing.T) { failAfterANewcomer(t, true) }
+
+func TestWithNoHardLinksAFileThatAppearsAtTheLastMomentIsGivenBack(t *testing.T) {
+	known.Issue(t, "nfs-rename-replaces-a-newcomer", "run/c. holds")
+	failAfterANewcomer(t, false)
 }
 
 // Another program saves files, under the copy's names too, during a merge, after its kill, and during recoveries that are killed in turn.
@@ -242,7 +266,7 @@ func TestDrawnMergesLoseNothingOfAnotherProgram(t *testing.T) {
 				if r.IntN(2) == 0 {
 					write()
 				}
-				if c, err := newClaim(t.Context(), disk{b.root, &Watch{fault: disturbed(), Warn: func(err error) { said += err.Error() }}}, "run"); err == nil {
+				if c, err := newClaim(t.Context(), disk{b.root, &Watch{Fault: disturbed(), Warn: func(err error) { said += err.Error() }}}, "run"); err == nil {
 					c.close()
 				}
 			}

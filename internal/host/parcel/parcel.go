@@ -22,8 +22,9 @@ const maxEntries = 1_000_000
 
 // Manifest lists what is sent. Its bytes are those of its files, in this order.
 type Manifest struct {
-	Entries []Entry `json:"entries"` // the first is ".", and a folder comes before what it holds
-	Stamp   uint64  `json:"stamp"`   // if it is the same, an earlier copy is worth resuming
+	Entries []Entry `json:"entries"`         // the first is ".", and a folder comes before what it holds
+	Stamp   uint64  `json:"stamp"`           // if it is the same, an earlier copy is worth resuming
+	Place   uint64  `json:"place,omitempty"` // tells the source from links to it, on a file system that both ends share
 }
 
 // Entry is a file or a folder.

@@ -24,7 +24,9 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func oneFile(size int64, stamp uint64) Manifest { return Manifest{[]Entry{{".", 0o644, size}}, stamp} }
+func oneFile(size int64, stamp uint64) Manifest {
+	return Manifest{Entries: []Entry{{".", 0o644, size}}, Stamp: stamp}
+}
 
 func TestALaterTryKeepsOnlyIntactPiecesOfTheSameFiles(t *testing.T) {
 	root := must(os.OpenRoot(t.TempDir()))

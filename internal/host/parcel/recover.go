@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// A pointer, .braid-merging-HASH.path, names a merge's destination. It is in the first folder on the way there that the process may write.
+// A pointer, .braid-merging-HASH.path, names a merge's destination, by a path with no link in it, after the identity of the folder that holds that.
+// It is in the first folder on the way there that the process may write.
 // That is at most pointerDepth below the offered one, so that Recover need not search a large tree of other users' files.
 const pointerSuffix, pointerDepth = ".path", 2
 
@@ -22,16 +24,20 @@ func isReadOnly(err error) bool {
 
 // pointers returns the places for this merge's pointer, highest first.
 func (m *merge) pointers() (names []string) {
-	parts := strings.Split(m.to, "/")
+	parts := strings.Split(m.resolved, "/")
 	for depth := range min(len(parts), pointerDepth+1) {
-		names = append(names, path.Join(path.Join(parts[:depth]...), hidden(mergingPrefix, m.to)+pointerSuffix))
+		names = append(names, path.Join(path.Join(parts[:depth]...), hidden(mergingPrefix, m.resolved)+pointerSuffix))
 	}
 	return names
 }
 
-func (m *merge) writePointer() (err error) {
+func (m *merge) writePointer() error {
+	holder, err := m.identify(".")
+	if err != nil {
+		return err
+	}
 	for _, pointer := range m.pointers() {
-		err = m.offered.writeFile(pointer, []byte(m.to))
+		err = m.offered.writeFile(pointer, fmt.Append(nil, identity(holder), " ", m.resolved))
 		if !isReadOnly(err) {
 			return err
 		}
@@ -67,17 +73,87 @@ func recoverBelow(ctx context.Context, offered disk, folder string, depth int) e
 }
 
 func followPointer(ctx context.Context, offered disk, pointer string) error {
-	to, err := offered.readFile(pointer)
+	text, err := offered.readFile(pointer)
 	if err != nil {
 		return err
 	}
-	if path.Base(pointer) == hidden(mergingPrefix, string(to))+pointerSuffix {
-		c, err := newClaim(ctx, offered, string(to))
+	if holder, to, _ := strings.Cut(string(text), " "); path.Base(pointer) == hidden(mergingPrefix, to)+pointerSuffix {
+		places, err := findMerges(offered, to, holder)
 		if err != nil {
 			return err
 		}
-		c.release()
-		c.close()
+		for _, place := range places {
+			c, err := newClaim(ctx, offered, place)
+			if err != nil {
+				return err
+			}
+			c.release()
+			c.close()
+		}
 	}
 	return offered.remove(pointer)
+}
+
+// findMerges returns a destination that has a merge beside it. Otherwise a folder above it was moved, and it returns those of that name that have.
+func findMerges(offered disk, to, holder string) (places []string, err error) {
+	try := func(folder string) error {
+		top, err := offered.look(path.Join(folder, hidden(mergingPrefix, path.Base(to))))
+		if top != nil {
+			places = append(places, path.Join(folder, path.Base(to)))
+		}
+		return err
+	}
+	if err := ifReachable(try(path.Dir(to))); err != nil || places != nil {
+		return places, err
+	}
+	if same, err := offered.identify(path.Dir(to)); ifReachable(err) != nil || fmt.Sprint(identity(same)) == holder { // only the pointer was left
+		return nil, err
+	}
+	err = offered.searchAround(to, try)
+	if err == nil && places == nil {
+		offered.watch.Warn(fmt.Errorf("the folder that held %s has gone; if it was moved, the old files are in its %s", to, hidden(mergingPrefix, path.Base(to))))
+	}
+	return places, err
+}
+
+// searchLimit is about how many names are read in search of a folder that has been moved.
+const searchLimit = 100_000
+
+// searchAround visits folders breadth first, from those on the way to a path. It follows no link, and leaves out Braid's own.
+func (d disk) searchAround(name string, visit func(folder string) error) error {
+	var queue []string
+	for name != "." {
+		name = path.Dir(name)
+		queue = append(queue, name)
+	}
+	way := slices.Clone(queue)
+	for read := 0; len(queue) > 0 && read < searchLimit; queue = queue[1:] {
+		var entries []fs.DirEntry
+		err := d.with(queue[0], unix.O_DIRECTORY, 0, func(f *os.File) (err error) {
+			entries, err = f.ReadDir(0)
+			return err
+		})
+		read += len(entries)
+		for _, e := range entries {
+			if ifReachable(err) != nil || !e.IsDir() || mergingName.MatchString(e.Name()) || partialName.MatchString(e.Name()) {
+				continue
+			}
+			folder := path.Join(queue[0], e.Name())
+			if err = visit(folder); !slices.Contains(way, folder) {
+				queue = append(queue, folder)
+			}
+		}
+		if ifReachable(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ifReachable drops the error that a path leads nowhere, out of the offered folder, or to another user's files.
+func ifReachable(err error) error {
+	if errno, ok := errors.AsType[unix.Errno](err); !ok || errno == unix.ENOTDIR || errno == unix.ELOOP || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return ifThere(err)
 }

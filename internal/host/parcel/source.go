@@ -55,9 +55,24 @@ func List(ctx context.Context, fsys fs.FS, top string) (*Source, error) {
 	s := &Source{fsys: fsys, top: top}
 	err := s.add(ctx, ".", false)
 	if err == nil {
+		s.Place = placeOf(fsys, top, s.Entries[0].Mode.IsDir())
 		s.layout, err = layOut(s.Manifest)
 	}
 	return s, err
+}
+
+// placeOf hashes a folder's inode number, or a file's name and the inode number of its folder. It is 0 if that is not known.
+func placeOf(fsys fs.FS, name string, isDir bool) uint64 {
+	file := ""
+	if !isDir {
+		name, file = path.Dir(name), path.Base(name)
+	}
+	if info, err := fs.Stat(fsys, name); err == nil {
+		if s, ok := info.Sys().(*syscall.Stat_t); ok {
+			return xxh3.HashStringSeed(file, s.Ino)
+		}
+	}
+	return 0
 }
 
 func (s *Source) add(ctx context.Context, within string, link bool) error {

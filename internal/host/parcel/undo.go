@@ -2,11 +2,13 @@ package parcel
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -16,12 +18,18 @@ import (
 // undoTries lets an undo outlast the burst of errors that failed its merge.
 const undoTries = 5
 
+// persist repeats a step until it succeeds, or has had undoTries.
+func persist(step func() error) error {
+	err := step()
+	for try := 1; try < undoTries && err != nil; try++ {
+		err = step()
+	}
+	return err
+}
+
 // fail undoes this merge, and adds to its error what could not be undone.
 func (m *merge) fail(cause error) error {
-	err := m.abandon()
-	for try := 1; try < undoTries && err != nil; try++ {
-		err = m.abandon()
-	}
+	err := persist(m.abandon)
 	return errors.Join(cause, err, m.warning)
 }
 
@@ -40,7 +48,9 @@ func (m *merge) recover() error {
 		if err := m.rename(path.Join(m.top, id), m.work); err != nil {
 			return err
 		}
-		if err := m.abandon(); err != nil {
+		err := m.abandon()
+		m.closeFolders()
+		if err != nil {
 			return err
 		}
 	}
@@ -60,6 +70,9 @@ func (m *merge) abandon() error {
 		err = ifThere(err)
 	}
 	if err == nil {
+		err = m.syncFolders(m.work)
+	}
+	if err == nil {
 		err = m.clear()
 	}
 	if err != nil {
@@ -74,13 +87,16 @@ func (m *merge) undo(record []byte) error {
 	if err := gob.NewDecoder(bytes.NewReader(record)).Decode(&m.changes); err != nil {
 		return err
 	}
+	if err := m.locate(); err != nil {
+		return err
+	}
 	for _, step := range []func(there map[string]fs.FileInfo) error{m.withdraw, m.restore} {
-		there, err := m.find(m.name)
+		there, err := m.occupants()
 		if err == nil {
 			err = step(there)
 		}
 		if err == nil {
-			err = m.syncFound(there)
+			err = m.syncFound()
 		}
 		if err != nil {
 			return err
@@ -89,20 +105,24 @@ func (m *merge) undo(record []byte) error {
 	return m.markDone()
 }
 
-// syncFound syncs every folder, since an earlier undo may have changed any. One that cannot be opened must not hold up the rest for good.
-func (m *merge) syncFound(there map[string]fs.FileInfo) error {
-	folders := []string{"."}
-	for within, info := range there {
-		if info.IsDir() {
-			folders = append(folders, path.Join(m.name, within))
-		}
+// occupants returns what has each entry's name.
+func (m *merge) occupants() (there map[string]fs.FileInfo, err error) {
+	there = map[string]fs.FileInfo{}
+	for i := 0; i < len(m.changes) && err == nil; i++ {
+		there[m.changes[i].Path], err = m.occupant(m.changes[i].Path)
 	}
-	return inParallel(context.Background(), syncers, len(folders), func(_, i int) error {
-		if err := m.syncFolders(folders[i]); !errors.Is(err, fs.ErrPermission) {
+	return there, err
+}
+
+// syncFound syncs every folder, since an earlier undo may have changed any. One that cannot be opened must not hold up the rest for good.
+func (m *merge) syncFound() error {
+	folders := slices.Sorted(maps.Keys(m.folders))
+	return cmp.Or(m.syncFolders("."), inParallel(context.Background(), syncers, len(folders), func(_, i int) error {
+		if err := m.within(folders[i], func(in disk) error { return in.syncFolders(".") }); !errors.Is(err, fs.ErrPermission) {
 			return ifThere(err)
 		}
 		return nil
-	})
+	}))
 }
 
 // withdraw takes out the copy's own files that are unchanged, and its own folders that are then empty.
@@ -115,7 +135,7 @@ func (m *merge) withdraw(there map[string]fs.FileInfo) (err error) {
 				err = m.withdrawFile(c, false, m.displaced(n))
 			}
 		} else if own {
-			err = m.removeIfEmpty(path.Join(m.name, c.Path))
+			err = ifThere(m.at(c.Path, disk.removeIfEmpty))
 		}
 		if err != nil {
 			return err
@@ -126,9 +146,8 @@ func (m *merge) withdraw(there map[string]fs.FileInfo) (err error) {
 
 // withdrawFile looks at a file again once it is out, and gives it back if another program wrote it at the last moment.
 func (m *merge) withdrawFile(c change, own bool, out string) error {
-	name := path.Join(m.name, c.Path)
 	if own {
-		if err := ifThere(m.rename(name, out)); err != nil {
+		if err := ifThere(m.take(c.Path, out)); err != nil {
 			return err
 		}
 	}
@@ -137,7 +156,7 @@ func (m *merge) withdrawFile(c change, own bool, out string) error {
 	} else if identity(info) == c.New {
 		return m.remove(out) // at once, so that the undo needs no room on the disk
 	}
-	if err := m.renameIfFree(out, name); !isPlaceLost(err) {
+	if err := m.put(out, c.Path); !isPlaceLost(err) {
 		return err
 	}
 	return m.keep(out, c.Path)
@@ -150,22 +169,22 @@ func (m *merge) restore(there map[string]fs.FileInfo) error {
 		return err
 	}
 	var files []string
-	written, same := false, map[string]bool{}
+	written := false
 	for _, c := range m.changes {
-		same[c.Path] = identity(there[c.Path]) == c.Old
 		if c.IsDir {
+			written = written || (old[c.Path] != nil && m.folders[c.Path].id != c.Old)
 			continue
 		}
-		written = written || (there[c.Path] != nil && !same[c.Path])
+		written = written || (there[c.Path] != nil && identity(there[c.Path]) != c.Old)
 		if c.Old != 0 && old[c.Path] != nil {
-			files, written = append(files, c.Path), written || !same[path.Dir(c.Path)]
+			files = append(files, c.Path)
 		}
 	}
 	if written && len(files) > 0 {
 		return m.keepOld(old)
 	}
 	for _, file := range files {
-		if err := m.renameIfFree(path.Join(m.old, file), path.Join(m.name, file)); isPlaceLost(err) {
+		if err := m.put(path.Join(m.old, file), file); isPlaceLost(err) {
 			return m.keepOld(old)
 		} else if err != nil {
 			return err
@@ -178,12 +197,12 @@ func (m *merge) restore(there map[string]fs.FileInfo) error {
 func (m *merge) keepOld(old map[string]fs.FileInfo) error {
 	for _, c := range m.changes {
 		if info := old[c.Path]; !c.IsDir && info != nil && identity(info) != c.Old {
-			if err := m.renameIfFree(path.Join(m.old, c.Path), path.Join(m.name, c.Path)); err != nil && !isPlaceLost(err) {
+			if err := m.put(path.Join(m.old, c.Path), c.Path); err != nil && !isPlaceLost(err) {
 				return err
 			}
 		}
 	}
-	return m.keep(m.old, ".")
+	return ifThere(m.keep(m.old, ".")) // a lone file may just have gone back
 }
 
 // isPlaceLost reports whether a rename failed because its name has been taken, or its folder has gone.

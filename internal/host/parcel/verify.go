@@ -101,19 +101,27 @@ func (l *Landing) verifyAgain(ctx context.Context) error {
 }
 
 // isSource reports whether the destination looks like the very files that are being sent. Other targets may still need those.
+// A link to them, symbolic or hard, is not they, unless it is the very name that the sender gave.
 func (l *Landing) isSource() bool {
-	var all uint64
+	var all, place uint64
+	_ = l.watch.Do(func() error {
+		place = placeOf(l.root.FS(), l.name, l.Entries[0].Mode.IsDir())
+		return nil
+	})
+	named, stat := place != 0 && place == l.Place, l.offered.root.Lstat
+	if named {
+		stat = l.offered.root.Stat
+	}
 	for _, e := range l.Entries {
-		err := l.watch.Do(func() error {
-			info, err := l.offered.root.Stat(path.Join(l.to, e.Path))
-			if err == nil {
-				all = addStamp(all, e.Path, stamp(info))
-			}
+		var info fs.FileInfo
+		err := l.watch.Do(func() (err error) {
+			info, err = stat(path.Join(l.to, e.Path))
 			return err
 		})
-		if err != nil {
+		if err != nil || (!named && !info.IsDir() && info.Sys().(*syscall.Stat_t).Nlink > 1) {
 			return false
 		}
+		all = addStamp(all, e.Path, stamp(info))
 	}
 	return all == l.Stamp
 }

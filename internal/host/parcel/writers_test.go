@@ -110,7 +110,7 @@ func TestAnUndoNeedsRoomForOnlyOneName(t *testing.T) {
 		}
 		return nil
 	})
-	c, err := newClaim(t.Context(), disk{b.root, &Watch{fault: func() error {
+	c, err := newClaim(t.Context(), disk{b.root, &Watch{Fault: func() error {
 		if len(must(fs.Glob(b.root.FS(), ".braid-merging-*/*/withdrawn-*"))) > 1 {
 			return unix.ENOSPC
 		}

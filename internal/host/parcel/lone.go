@@ -1,0 +1,107 @@
+package parcel
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path"
+)
+
+// A copy that changes only one name does so in one rename. It needs no record, since a kill leaves all that is old or all that is new.
+
+// errNeedsMerge says that one rename will not do, and that nothing has changed.
+var errNeedsMerge = errors.New("it takes a merge")
+
+// placeFolder gives a new folder its name.
+func (m *merge) placeFolder(from string, c change) error {
+	if err := m.put(from, c.Path); errors.Is(err, fs.ErrExist) {
+		return errNeedsMerge
+	} else if err != nil {
+		return m.blame(c, err)
+	}
+	// It has had its name, so others may move it on. But it lacks files if the partial folder was being deleted.
+	err := cmp.Or(m.checkEntries(func(other change) bool { return other != c }), m.settle(c))
+	if err != nil {
+		return m.fail(errors.Join(err, persist(m.clearAndBegin)))
+	}
+	return nil
+}
+
+// clearAndBegin is begin, after a call of it that may have failed.
+func (m *merge) clearAndBegin() error {
+	if err := cmp.Or(m.removeAll(m.work), m.removeIfEmpty(m.top)); err != nil {
+		return err
+	}
+	return m.begin()
+}
+
+// placeFile gives a file its name. The one that it replaces lives on as spare, until the last check has passed.
+func (m *merge) placeFile(from, spare string, c change) error {
+	var named bool
+	err := m.at(c.Path, func(in disk, name string) (err error) {
+		named, err = m.replaceSparing(from, spare, in, name)
+		return err
+	})
+	if err == nil {
+		err = m.settle(c)
+	}
+	if err != nil && named {
+		undone := persist(func() error { return m.takeBack(spare, c) })
+		return errors.Join(err, undone, m.warning)
+	}
+	return err
+}
+
+// replaceSparing never leaves the name free. It reports whether the new file has got it.
+func (m *merge) replaceSparing(from, spare string, in disk, name string) (named bool, err error) {
+	err = ifThere(between(in, name, m.disk, spare, link))
+	if err == nil {
+		err = between(m.disk, from, in, name, replace)
+		return err == nil, err
+	}
+	if !isLinkRefused(err) {
+		return false, err
+	}
+	if err := m.rename(from, spare); err != nil {
+		return false, err
+	}
+	err = between(m.disk, spare, in, name, exchange)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = between(m.disk, spare, in, name, replace)
+	}
+	if err != nil {
+		return false, cmp.Or(ifSupported(err), m.rename(spare, from), errNeedsMerge)
+	}
+	old, err := m.look(spare)
+	if old != nil && old.IsDir() {
+		err = errMoved(m.to)
+	}
+	return true, err
+}
+
+// settle syncs an entry's new name, and makes the last check.
+func (m *merge) settle(c change) error {
+	return cmp.Or(m.syncHolders([]string{c.Path}), m.syncWay(), m.checkWay())
+}
+
+// takeBack undoes placeFile. It may be repeated.
+func (m *merge) takeBack(spare string, c change) error {
+	now, unseen := m.occupant(c.Path)
+	old, err := m.identify(spare)
+	own := identity(now) == c.New
+	switch {
+	case err != nil || unseen != nil:
+		return cmp.Or(err, unseen)
+	case old == nil || identity(old) == c.New:
+		err = m.withdrawFile(c, own, path.Join(path.Dir(spare), "withdrawn"))
+	case !own:
+		err = m.keep(spare, c.Path)
+	default:
+		back := replace
+		if old.IsDir() { // only an exchange can have taken it out
+			back = exchange
+		}
+		err = m.at(c.Path, func(in disk, name string) error { return between(m.disk, spare, in, name, back) })
+	}
+	return cmp.Or(err, ifThere(m.syncHolders([]string{c.Path})))
+}

@@ -1,0 +1,7 @@
+# A displaced sender came back and replaced a later copy
+
+- **Found by:** reading, in an independent check of the operator's tools.
+- **How it showed:** A sender was cut off, and another's copy to that name succeeded. The first then dialled again, and replaced it.
+- **Cause:** A new stream looked like a new copy.
+- **Fix:** A receiver remembers its last 4,096 copies, and refuses one that another has overtaken. It forgets them at a restart. The two calls overlapped, so either order is then a true answer to both.
+- **Test:** `TestADisplacedSenderDoesNotReplaceTheLaterCopy`.

@@ -7,7 +7,7 @@ load_state_dict() or dcp.load() left it, and as DDP finds it:
     ranks that have both loaded it must agree;
     of a site's ranks, only those count that have written it most;
     rank 0's site is compared with no other if rank 0 has written it more than they all have;
-    the rest must agree, unless each value may be a random one.
+    the rest must agree, unless each value may be a random one, which it is not if it is much like that of rank 0.
 """
 
 from __future__ import annotations
@@ -25,7 +25,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ...errors import DivergedError
 from .. import _compat
-from . import _read
+from . import _likeness, _read
 from ._guard import digest
 
 Tensor = torch.Tensor
@@ -122,6 +122,7 @@ class Start:
                 now[key] = original[bool(rank)]
         _by_value.clear()
         self._held = {key: (loads.get(key, held), held) for key, held in now.items()}
+        self._excerpts = {id(each): _likeness.excerpt(each) for each in filter(_read.has_values, model.parameters())}
 
     def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
         """Take a step, and raise DivergedError at every rank if the sites did not start alike."""
@@ -136,6 +137,7 @@ class Start:
             if (parameter.requires_grad or _was_loaded(held)) and (odd := odd_sites(held)):
                 raise DivergedError(name, odd, [site for site in sizes if site not in odd], _ADVICE)
         self._compare_loads(group, parameters, list(sizes))
+        self._compare_likeness(group, rows[::2], list(sizes))
 
     def _compare_loads(self, group: Any, parameters: Sequence[tuple[str, Tensor]], sites: list[str]) -> None:
         """The last values that each rank has loaded, however often it has. A rank that has loaded none does not count.
@@ -158,6 +160,23 @@ class Start:
                 usual = {max(next(iter(rows.values())).samples)}
                 odd = [site for site, held in rows.items() if held.samples != usual]
                 raise DivergedError(name, odd, [site for site in rows if site not in odd], _ADVICE)
+
+    def _compare_likeness(self, group: Any, rows: Sequence[tuple[str, Tensor, list[_Held]]], sites: list[str]) -> None:
+        """Of the differences that have passed for random, those that a whole site has, and where rank 0 has written no more."""
+        suspects: dict[str, list[int]] = {site: [] for site in sites}
+        for number, (_, _, (root, *columns)) in enumerate(rows):
+            for site, held in zip(sites, columns):
+                if len(held.values) == 1 and held.values != root.values and held.writes >= root.writes:
+                    suspects[site].append(number)
+        if not any(suspects.values()):
+            return
+        ours = torch.stack([self._excerpts.get(id(parameter), _likeness.blank()) for _, parameter, _ in rows])
+        group.broadcast(roots := ours.clone(), 0).wait()
+        related, site = torch.zeros(len(sites), dtype=torch.int64, device="cpu"), group.sync.job.site
+        related[sites.index(site)] = _likeness.are_related((ours[n], roots[n], rows[n][1].numel()) for n in suspects[site])
+        group.sync.all_reduce(related, "max").wait()
+        if odd := list(itertools.compress(sites, related.tolist())):
+            raise DivergedError(rows[suspects[odd[0]][0]][0], odd, [site for site in sites if site not in odd], _ADVICE)
 
 
 def _swap(group: Any, own: list[_Held], site: int) -> list[list[_Held]]:

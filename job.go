@@ -516,6 +516,7 @@ func (j *Job) close(patience time.Duration) {
 type Group struct {
 	job    *Job
 	number uint32
+	shift  uint8 // see Scaled
 }
 
 // Group returns the job's group n. At each site its member is the job's n'th host
@@ -536,7 +537,7 @@ func (j *Job) Group(n int) (*Group, error) {
 	if at, opened := slices.BinarySearch(j.groups, uint32(n)); !opened {
 		j.groups = slices.Insert(j.groups, at, uint32(n))
 	}
-	return &Group{j, uint32(n)}, nil
+	return &Group{job: j, number: uint32(n)}, nil
 }
 
 // AllReduce is a step of one operation: [Job.Begin], [Step.AllReduce] and [Step.Commit].

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/tensor"
@@ -118,6 +119,11 @@ func (s *Step) ReduceScatter(ctx context.Context, g *Group, dst, src []byte, t D
 	return s.start(ctx, g, dst, src, reducing(collective.ReduceScatter, src, t), r)
 }
 
+// Scaled returns the same group, for sums of floats in which this member's src counts 2^shift times, up to 2^16.
+// A caller that has added up its own site's values can thus give a total that is beyond the type's range.
+// The other members need not do the same.
+func (g *Group) Scaled(shift uint8) *Group { return &Group{job: g.job, number: g.number, shift: shift} }
+
 func reducing(kind collective.Kind, src []byte, t DType) collective.Spec {
 	if element := tensor.DType(t); element != element.Element() {
 		t = 0 // unknown, and not to be taken for a type with a rule
@@ -197,6 +203,8 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
 	case r > Xor:
 		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average, for example", spec.Kind, r)
+	case g.shift > codec.MaxInputShift, g.shift > 0 && (r != Sum || !spec.Type.Valid() || spec.Type.Integer()):
+		o.err = fmt.Errorf("%v: only a sum of floats can be scaled, and by at most 2^%d", spec.Kind, codec.MaxInputShift)
 	default:
 		spec.Type = spec.Type.With(rules[r])
 		o.err = s.checkBuffers(spec, dst, src)
@@ -210,7 +218,7 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		return o
 	}
 	unwatch := context.AfterFunc(ctx, func() { j.endpoint.driver.Do(s.core.Expire) })
-	o.core = s.core.Submit(now, g.number, spec, dst, src, func() {
+	o.core = s.core.SubmitScaled(now, g.number, spec, dst, src, g.shift, func() {
 		unwatch()
 		close(o.done)
 	})

@@ -28,7 +28,7 @@ Three things that the first version got wrong, each found by the test or while w
 - The parts of a transposed tensor seemed to feed each other, so the sender waited for a result that comes only with the commit.
 - A rank that polled a future of its own completed the buckets' before it, and so would have gathered alone.
 
-NCCL adds 16 bits in 16 bits, so those are widened. An average is scaled by a power of two before it is added, which keeps it finite and costs the last bits below 1e-35.
+NCCL adds 16 bits in 16 bits, so those are widened. An average was at first scaled by a power of two, which kept it finite and cost the last bits below 1e-35. Now [what overflows is added again](bugs/sum-overflows-in-a-site.md).
 Widening it to float64 would lose none, at twice the bytes on the commonest path.
 
 `test_native.py` has Gloo in NCCL's place. It requires the same launches at each of a site's ranks, and none on Braid's threads, under aborts, doubts, delays, polling and a signal at every ninth line.

@@ -25,7 +25,7 @@ from .errors import AgentError, BraidError, from_reply
 log = logging.getLogger("braid")
 T = TypeVar("T")
 
-VERSION = 3
+VERSION = 4
 DEFAULT_SOCKET = "/run/braid/agent.sock"
 LOOK_EVERY = 0.05  # seconds between looks for an agent that is being restarted
 _MAX_PACKET, _MAX_REQUEST = 64 << 10, 16 << 20

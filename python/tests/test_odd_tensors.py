@@ -4,10 +4,9 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
-from worlds import TWO_BY_TWO, check_like_gloo, results
+from worlds import check_like_gloo, results
 
 import braid.torch
-from braid.torch._data._fold import fold
 
 
 def total(tensor):
@@ -60,19 +59,3 @@ def freed():
 
 def test_an_abort_passes_over_an_output_that_has_been_freed(lab, tmp_path):
     results(lab, tmp_path, freed)
-
-
-def test_a_sites_product_is_rounded_once():
-    assert fold(torch.tensor([300, 300, 0], dtype=torch.float16), "product") == 0
-
-
-def cancelling(op, values):
-    dist.all_reduce(tensor := torch.tensor(values[dist.get_rank()], dtype=torch.float16), getattr(dist.ReduceOp, op))
-    return tensor.item()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: sum-overflows-in-a-site")
-@pytest.mark.parametrize("op, values", [("SUM", [4e4, 4e4, -4e4, -4e4]), ("PRODUCT", [300, 300, 0, 1])])
-def test_a_sum_is_finite_if_the_whole_is(lab, tmp_path, op, values):
-    if results(lab, tmp_path, cancelling, TWO_BY_TWO, op=op, values=values) != [0] * 4:
-        pytest.fail("it has overflowed")

@@ -59,7 +59,7 @@ def test_two_ranks_at_each_site(lab, tmp_path):
 
 def test_a_rank_whose_agent_has_gone_waits_for_no_neighbour():
     """Their results may need its host. Here the receiver runs the moment that the sender hands it the call."""
-    site = mock.Mock(groups=[None], **{"sending.exchange": lambda intent, timeout: {intent}, "sending.reduce_scatter": lambda flat, op: [flat]})
+    site = mock.Mock(groups=[None], **{"sending.exchange": lambda intent, timeout=None: {intent}, "sending.reduce_scatter": lambda flat, op: [flat]})
     site.sending.size = 2
     pipeline = _pipeline.Pipeline(mock.Mock(timeout=60), site)
     attempt = _pipeline.Attempt(0, mock.Mock(timeout=60, **{"launch.side_effect": braid.AgentError("gone")}))

@@ -13,6 +13,7 @@ type Sum struct {
 	Slice
 	Own    []byte // this host's input
 	Weight uint16 // how many times that counts; 0 is once
+	Shift  uint8  // the input is Own times 2^Shift, which is at most 2^MaxInputShift
 	// Partials are the chunks of its children. They are added in this order, and Own before the one at OwnAt.
 	Partials [][]byte
 	OwnAt    int
@@ -26,6 +27,9 @@ type Sum struct {
 	// weights do not take them out of the type's range.
 	MeanWeight uint16
 }
+
+// MaxInputShift scales an input no more than the greatest weight does. None has both.
+const MaxInputShift = 16
 
 func (s *Sum) unit() uint16 { return max(s.MeanWeight, 1) }
 
@@ -74,13 +78,15 @@ func (t *terms) add(term tensor.Term, check tensor.Check) {
 }
 
 // alone reports whether the sum is simply this host's input, whose check is known.
-func (t *terms) alone(to task) bool { return t.count == 1 && t.list[0].Weight <= 1 && !to.root() }
+func (t *terms) alone(to task) bool {
+	return t.count == 1 && t.list[0].Weight <= 1 && t.list[0].Shift == 0 && !to.root()
+}
 
 func (w *Worker) reduce(s *Sum, to task) (c Chunk, culprit int, err error) {
 	var all terms
 	for i := range len(s.Partials) + 1 {
 		if i == s.OwnAt {
-			all.add(tensor.Term{Data: s.Own, Weight: s.Weight}, checkOf(s.Own, s.Type))
+			all.add(tensor.Term{Data: s.Own, Shift: s.Shift, Weight: s.Weight}, checkOf(s.Own, s.Type))
 		}
 		if i < len(s.Partials) && !w.addPartial(&all, i, s) {
 			return Chunk{}, i, ErrChunk

@@ -58,7 +58,7 @@ func (in *input) holds(offset, size int) bool {
 
 // read gives the task a range of its operation's src.
 func (t *Task) read(offset, size int) {
-	t.input, t.offset, t.sum.Own = t.op.input, offset, t.op.src[offset:][:size]
+	t.input, t.offset, t.sum.Own, t.sum.Shift = t.op.input, offset, t.op.src[offset:][:size], t.op.shift
 }
 
 // checkInput fails a task that has worked on a changed input, so that its chunk never leaves.

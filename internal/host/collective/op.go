@@ -23,6 +23,7 @@ type Op struct {
 	past     uint32 // see takePlace
 	direct   bool   // its chunks go straight to those that need them
 	dst, src []byte
+	shift    uint8 // see Step.SubmitScaled
 	input    *input
 	done     func()
 	slices   []slice

@@ -47,7 +47,7 @@ func (s *Step) suspend() (again []Op) {
 	if s.rerunnable() {
 		again = make([]Op, len(s.ops))
 		for i, o := range s.ops {
-			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, input: o.input, done: o.done, observed: o.observed}
+			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, shift: o.shift, input: o.input, done: o.done, observed: o.observed}
 			o.done = nil
 		}
 	}

@@ -105,8 +105,13 @@ func (s *Step) op(name opName) *Op {
 // sealed. It borrows dst and src until the step is detached. done is called once,
 // when the operation has its result or never will; it must not call back.
 func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, done func()) *Op {
+	return s.SubmitScaled(now, group, spec, dst, src, 0, done)
+}
+
+// SubmitScaled is Submit for a sum of floats whose input here is src times 2^shift. Members need not agree on that.
+func (s *Step) SubmitScaled(now time.Time, group uint32, spec Spec, dst, src []byte, shift uint8, done func()) *Op {
 	j, g := s.job, cmp.Or(s.groups[group], new(strand))
-	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(g.ops))}, asked: spec, dst: dst, src: src, done: done}
+	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(g.ops))}, asked: spec, dst: dst, src: src, shift: shift, done: done}
 	if s.detached {
 		o.end()
 		return o

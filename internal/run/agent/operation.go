@@ -73,7 +73,7 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 	if err := errors.Join(srcErr, dstErr, groupErr); err != nil {
 		return nil, err
 	}
-	launch, err := r.launcher(req, g, dst, src)
+	launch, err := r.launcher(req, g.Scaled(req.Shift), dst, src)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 
 // Version is the newest of the local protocol. It changes when an agent that ignored a new field would give a wrong answer.
 // Those since oldestVersion have only added fields, so their clients are served alike.
-const Version, oldestVersion = 3, 2
+const Version, oldestVersion = 4, 2
 
 // Limits on what one rank can make the agent hold.
 const (
@@ -45,6 +45,7 @@ type request struct {
 	Dst   span   `json:"dst"`
 	DType string `json:"dtype"`
 	Op    string `json:"op"`
+	Shift uint8  `json:"shift"`
 	Group *int   `json:"group"` // nil for the rank's own
 	Root  int    `json:"root"`
 	Index int    `json:"index"`

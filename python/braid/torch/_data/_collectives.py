@@ -13,6 +13,7 @@ import torch
 
 from ..._arrays import Reduction, reduction
 from .._compat.tensors import is_plain
+from . import _range
 from ._site import Channel
 
 Tensor = torch.Tensor
@@ -146,12 +147,15 @@ def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | Non
     size = sum(lengths(inputs)) * dtype.itemsize // carried.itemsize
 
     def prepare(site: Channel) -> list[Transfer]:
-        flat = flatten(inputs).to(dtype)
-        shards = site.reduce_scatter(_viewed(flat, carried), op)
-        return [Transfer("all_reduce", shard, shard.numel(), fields) for shard in shards]
+        flat = _viewed(flatten(inputs).to(dtype), carried)
+        if op == "sum" and carried.is_floating_point:
+            return [Transfer("all_reduce", shard, shard.numel(), {**fields, "shift": shift}) for shard, shift in _range.sums(site, flat)]
+        if _multiplies_in_sites(site, dtype, op):
+            return [Transfer("all_reduce", pairs, pairs.numel(), reduction("float64", op)) for pairs in _range.products(site, flat)]
+        return [Transfer("all_reduce", shard, shard.numel(), fields) for shard in site.reduce_scatter(flat, op)]
 
     def finish(site: Channel, shards: Sequence[Tensor]) -> Sequence[Tensor]:
-        return of_sum(site.all_gather(shards, site.cut(size)))
+        return of_sum(site.all_gather([reduced(site, shard, dtype, op) for shard in shards], site.cut(size)))
 
     def of_sum(whole: Tensor) -> Sequence[Tensor]:
         return _viewed(whole, dtype).split(lengths(inputs))
@@ -159,6 +163,15 @@ def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | Non
     addends = Addends(inputs, size, dtype, op, fields) if dtype.is_floating_point and op in ("sum", "avg") and size else None
     signature = f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}"
     return Collective(signature, inputs, inputs, prepare, finish, reduces=True, addends=addends, of_sum=of_sum)
+
+
+def _multiplies_in_sites(site: Channel, dtype: torch.dtype, op: Reduction) -> bool:
+    return op == "product" and dtype.is_floating_point and site.shards > 1
+
+
+def reduced(site: Channel, arrived: Tensor, dtype: torch.dtype, op: Reduction) -> Tensor:
+    """The elements that have arrived for one of all_reduce()'s transfers."""
+    return _range.joined(arrived, dtype) if _multiplies_in_sites(site, dtype, op) else arrived
 
 
 def all_reduce_in_parts(tensor: Tensor, op: Reduction) -> list[Collective]:

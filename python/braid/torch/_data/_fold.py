@@ -22,13 +22,11 @@ def fold(parts: torch.Tensor, op: Reduction) -> torch.Tensor:
 
 
 def fold_wide(parts: torch.Tensor, op: Reduction) -> torch.Tensor:
-    """Floats are added or multiplied in at least float32, and left so."""
+    """Floats are added in at least float32, and left so."""
     if op == "avg":
         return _mean(parts)
     if op == "sum" and parts.is_floating_point():
         return parts.sum(0, dtype=_widened(parts.dtype))
-    if op == "product" and parts.is_floating_point():
-        parts = parts.to(_widened(parts.dtype))
     return functools.reduce(_COMBINE[op], parts)
 
 

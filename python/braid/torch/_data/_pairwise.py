@@ -59,7 +59,7 @@ class Pairwise:
             return [replace(t, kind="reduce_scatter", result=t.result // self._sites) for t in _all(everywhere, site)]
 
         def finish(site: Channel, own: Sequence[Tensor]) -> list[Tensor]:
-            return [_viewed(own[0], output.dtype)]
+            return [_viewed(_collectives.reduced(site, own[0], output.dtype, op), output.dtype)]
 
         signature = _collectives.all_reduce(inputs, op).signature  # which also checks the call
         return Collective(f"{signature} scattered", inputs, [output], prepare, finish, reduces=True)

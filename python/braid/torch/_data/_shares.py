@@ -10,6 +10,7 @@ import torch
 
 from ._collectives import Addends, Collective, Transfer, flatten
 from ._native import Teams
+from ._range import has_overflowed
 from ._site import Channel
 
 Tensor = torch.Tensor
@@ -25,8 +26,6 @@ class Shares:
         self._teams, self._addends, self._site = teams, addends, site.in_teams(addends.teams)
         self._lengths = self._site.cut(addends.size)
         self._shape = self._site.size, -(-self._site.shards // self._site.size), self._lengths[0]
-        # An average is scaled down first, by a power of two, so that its sum cannot overflow.
-        self._scale = 0.5 ** self._site.size.bit_length() if addends.op == "avg" else 1.0
         self._rows = self._share = torch.empty(0, device="cpu")
         self._work: Any = None
 
@@ -35,22 +34,21 @@ class Shares:
         ranks, each, longest = self._shape
         flat = flatten(self._addends.tensors).to(self._addends.dtype)
         wide = torch.promote_types(flat.dtype, torch.float32)
-        if flat.numel() != ranks * each * longest or flat.dtype != wide or self._scale != 1:
+        if flat.numel() != ranks * each * longest or flat.dtype != wide:
             padded = flat.new_zeros(ranks * each * longest, dtype=wide)
-            padded[: len(flat)].add_(flat, alpha=self._scale)
+            padded[: len(flat)].copy_(flat)
             flat = padded
         self._rows, self._share = flat.view(each, ranks, longest).transpose(0, 1).reshape(-1), flat.new_empty(each * longest)
         self._work = self._teams.of(self._addends.teams, flat.device).reduce_scatter(self._share, self._rows)
 
-    def transfers(self) -> list[Transfer]:
+    def transfers(self) -> list[Transfer] | None:
+        """None, at every rank of the site, if the backend may have overflowed. Braid's threads must then add the sum again."""
         self._finish_launch()
-        total, dtype = self._share, self._addends.dtype
-        if self._addends.op == "avg":  # rounding can carry it past the largest number
-            mean = (total / (self._site.size * self._scale)).clamp_(torch.finfo(dtype).min, torch.finfo(dtype).max)
-            total = torch.where(total.isfinite(), mean, total)
-        total = total.to(dtype)
+        total = (self._share / self._site.size if self._addends.op == "avg" else self._share).to(self._addends.dtype)
         self._drain()  # the caller's stream may use the sum's memory again as soon as it is dropped
         self._rows, self._share = total.new_empty(0), total
+        if has_overflowed(self._site, [total]):
+            return None
         return [Transfer("all_reduce", shard, shard.numel(), self._addends.fields) for shard in self._shards()]
 
     def keep(self, arrived: Sequence[Tensor]) -> None:

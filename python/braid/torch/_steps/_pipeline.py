@@ -415,7 +415,7 @@ class Pipeline:
         launched, outputs = [], None
         try:
             with self._sender_streams.after(operation.ready):
-                prepared = self._have_scattered(launch) if launch else collective.prepare(self._site.sending)
+                prepared = (self._have_scattered(launch) if launch else None) or collective.prepare(self._site.sending)
                 transfers = zip(self._site.groups, prepared, strict=True)
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
@@ -429,7 +429,7 @@ class Pipeline:
             attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
 
-    def _have_scattered(self, launch: Launch) -> list[Transfer]:
+    def _have_scattered(self, launch: Launch) -> list[Transfer] | None:
         launch.enter(Stage.AGREED)
         if not self._wait_for_caller(launch, lambda: launch.stage is Stage.SCATTERED):
             raise AgentError("the job is closed")

@@ -65,10 +65,10 @@ class Sync:
     an all-gather among them. Peers across sites must have the same rank in
     their site groups. Without one, a rank reduces with its peers alone.
 
-    The calls alone say what a step is, never the waiting. It is all from begin()
-    to commit(); or else all that one backward pass starts, with the forward pass of
+    Ranks always agree on what a step is, however they wait, though where a shared one ends may differ between runs. It
+    is all from begin() to commit(); or else all that one backward pass starts, with the forward pass of
     a DDP model before it; or else one collective, which queued ones may join. In the first two, results are provisional
-    until the step's end. An abort puts back every tensor that the step wrote to.
+    until the step's end. An abort puts back every tensor that the step wrote to, but for DDP's buckets.
 
     Nothing inside a backward pass raises its step's failure, since neither DDP nor FSDP2 can be resumed. The
     pass runs to its end on whatever its tensors hold, and the outermost one raises as its last act.

@@ -59,7 +59,8 @@ def drawn_reductions(how):
         op, dtype, each = draw.choice(["SUM", "SUM", "AVG", "PRODUCT"]), draw.choice(FLOATS), draw.choice([0, 1, 3, 3, 20_000])
         elements = [draw_element(draw, op, torch.finfo(dtype), world) for _ in range(1 if op == "AVG" else 11)]
         places = torch.arange(each * world) % len(elements)
-        own, want = torch.tensor([(values[rank], exactly(op, values)) for values in elements], dtype=dtype)[places].t().contiguous()
+        pairs = torch.tensor([(values[rank], exactly(op, values)) for values in elements], dtype=dtype)
+        own, want = pairs[places].t().contiguous()
         call, options = draw.choice(["all_reduce", "all_reduce", "reduce", "reduce_scatter"]), (getattr(dist.ReduceOp, op), group)
         if call == "reduce_scatter":
             want = want.view(world, each)[rank]

@@ -84,7 +84,8 @@ def drawn_starts():
     for seed in range(60):
         draw = random.Random(seed)
         torch.manual_seed(2 * seed + dist.get_rank())
-        model = torch.nn.ModuleList(torch.nn.Linear(*draw.choices([1, 2, 5, 16, 64, 300], k=2)) for _ in range(draw.randint(1, 4)))
+        shapes = [draw.choices([1, 2, 5, 16, 64, 300], k=2) for _ in range(draw.randint(1, 4))]
+        model = torch.nn.ModuleList(torch.nn.Linear(*shape) for shape in shapes)
         for layer in model:
             draw.choice(INITS)(layer.weight.data)
         if draw.random() < 0.3:

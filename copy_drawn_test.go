@@ -53,7 +53,8 @@ func copyAmidMoves(t *testing.T, seed uint64, moments map[int]bool) (operations 
 	diskFault = func() error {
 		mu.Lock()
 		defer mu.Unlock()
-		if operations++; moments[operations] {
+		operations++
+		if moments[operations] {
 			mover.Move()
 		}
 		return nil

@@ -121,7 +121,8 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 	var root *os.Root
 	var destination string
 	err := t.disk.Do(func() (err error) {
-		if root, err = openOffered(folders, name, t.remote.Site); err == nil {
+		root, err = openOffered(folders, name, t.remote.Site)
+		if err == nil {
 			destination = parcel.Resolve(root, within)
 		}
 		return err

@@ -128,7 +128,8 @@ func checkSame(root *os.Root, named fs.FileInfo, unseen error, shown string) err
 func (c *claim) syncWay() (err error) {
 	for folder := c.to; folder != "." && err == nil; {
 		folder = path.Dir(folder)
-		if err = c.offered.syncFolders(folder); errors.Is(err, fs.ErrNotExist) {
+		err = c.offered.syncFolders(folder)
+		if errors.Is(err, fs.ErrNotExist) {
 			return errMoved(folder)
 		}
 	}

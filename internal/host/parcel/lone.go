@@ -44,6 +44,8 @@ func (m *merge) placeFile(from, spare string, c change) error {
 	})
 	if err == nil {
 		err = m.settle(c)
+	} else if err != errNeedsMerge {
+		err = m.blame(c, err)
 	}
 	if err != nil && named {
 		undone := persist(func() error { return m.takeBack(spare, c) })
@@ -74,7 +76,7 @@ func (m *merge) replaceSparing(from, spare string, in disk, name string) (named 
 	}
 	old, err := m.look(spare)
 	if old != nil && old.IsDir() {
-		err = errMoved(m.to)
+		err = fs.ErrExist
 	}
 	return true, err
 }

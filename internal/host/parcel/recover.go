@@ -139,7 +139,8 @@ func (d disk) searchAround(name string, visit func(folder string) error) error {
 				continue
 			}
 			folder := path.Join(queue[0], e.Name())
-			if err = visit(folder); !slices.Contains(way, folder) {
+			err = visit(folder)
+			if !slices.Contains(way, folder) {
 				queue = append(queue, folder)
 			}
 		}

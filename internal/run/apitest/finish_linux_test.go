@@ -251,7 +251,8 @@ func TestAFinishingForwarderWaitsForJustTheUploadsThatHaveEnded(t *testing.T) {
 	ended, store := upload(text()[:6<<20])
 	ended.Close()
 	cut, _ := upload(make([]byte, 6<<20)) // whose last bytes look like a clean end
-	idle, _ := upload(nil)
+	idle, idleStore := upload([]byte("x"))
+	must(idleStore.Read(make([]byte, 1))) // one that has yet to be answered rightly waits for the next forwarder
 	eventually(func() bool { return (&program{TCPConn: cut}).view().sent })
 	cut.SetLinger(0)
 	cut.Close()

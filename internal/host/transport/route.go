@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -22,12 +23,12 @@ const (
 // route is all that is bound for one site, and the ways there.
 type route struct {
 	to     mesh.Site
-	queues [requestRank + 1][Modes]queue
+	queues [backgroundRank + 1][Modes]queue
 	paths  []*path // every one lately used
 	pass   float64 // the weighted round robin's clock
 
 	yield      yield
-	requests   int // in flight
+	control    [controlKinds]controlWindow
 	mostRelays int // that the site's row has listed
 
 	stale    bool
@@ -45,14 +46,18 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 	case !m.peer.ready():
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
+	case m.Class == wire.Control:
+		t.addControl(m)
+		t.dirty = true
 	default:
-		t.routes[m.To.Site].queues[m.rank()][m.Mode].add(m)
+		t.routes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)
 		t.dirty = true
 	}
 }
 
 // serve sends one message of each of a route's queues, and reports whether it moved any.
 func (t *Transport) serve(now time.Time, r *route) (moved bool) {
+	moved = t.serveControl(now, r)
 	for _, overdue := range [...]bool{true, false} {
 		for class := range r.queues {
 			for mode := range r.queues[class] {
@@ -77,8 +82,8 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 	choose := t.choose
 	if m.Background {
 		choose = t.chooseBackground
-	} else if m.isRequest() {
-		choose = t.chooseForRequest
+	} else if m.Class == wire.Control {
+		choose = t.chooseForControl
 	}
 	w := choose(now, t.route(now, r.to), q)
 	if w.relay == nil {
@@ -124,6 +129,9 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 			r.detours = append(r.detours, t.path(r, []mesh.Site{self, via, to}))
 		}
 	}
+	if t.cfg.Multipath {
+		r.avoidCrawl()
+	}
 	for _, planned := range t.plannedPaths(to) {
 		sites := append(append([]mesh.Site{self}, planned.Via...), to)
 		if planned.Rate > 0 && t.working(sites) {
@@ -133,6 +141,20 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 		}
 	}
 	return r
+}
+
+// avoidCrawl lets a far wider detour stand in for a shortest path that crawls. Control messages and acknowledgements
+// follow no plan, and those for what a detour carries would be more than such a link can.
+func (r *route) avoidCrawl() {
+	const wide = 16 * access.Crawl
+	if r.shortest == nil || !r.shortest.crawls() {
+		return
+	}
+	for _, p := range r.detours {
+		if p.capacity >= wide && (r.shortest.crawls() || p.rtt < r.shortest.rtt) {
+			r.shortest = p
+		}
+	}
 }
 
 func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {

@@ -71,12 +71,10 @@ func (s *stage) publish(revision uint32) {
 	s.revision = revision
 	for _, r := range slices.Concat(s.relays...) {
 		if r.desk != nil {
-			r.desk.Edition = s.edition()
+			r.desk.SetFile(s.revision, s.relayIDs())
 		}
 	}
 }
-
-func (s *stage) edition() panel.Edition { return panel.EditionOf(s.revision, s.relayIDs()) }
 
 func (s *stage) relayIDs() [][]uint8 {
 	ids := make([][]uint8, len(s.relays))
@@ -160,7 +158,8 @@ func (r *stagedRelay) start() {
 		})
 	}
 	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), func() { after(0, work) })
-	r.desk, desk.Edition = desk, s.edition()
+	r.desk = desk
+	desk.SetFile(s.revision, s.relayIDs())
 	var tick func()
 	tick = func() {
 		desk.Tick(time.Now(), len(s.relays), r)

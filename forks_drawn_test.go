@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 var (
@@ -17,7 +18,12 @@ var (
 )
 
 // Relays are away in turn, one has a bad disk, hosts restart, and whole launches are frozen and replaced. The stage excuses no second run.
-func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
+func TestDrawnLaunchesLeaveOneRun(t *testing.T) { drawLaunches(t, false) }
+
+// Relays are added at any time, in place of the bad disk.
+func TestDrawnLaunchesLeaveOneRunAsRelaysAreAdded(t *testing.T) { drawLaunches(t, true) }
+
+func drawLaunches(t *testing.T, grows bool) {
 	count := *forkSeeds
 	if testing.Short() {
 		count /= 30
@@ -30,7 +36,7 @@ func TestDrawnLaunchesLeaveOneRun(t *testing.T) {
 				s.setRelays(1 + r.IntN(min(8/len(s.hosts), 6)))
 				s.publish(2)
 				s.letRelaysMeet()
-				(&launcher{stage: s, Rand: r, odds: []float64{0.15, 0.3, 0.6, 1}[r.IntN(4)], minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
+				(&launcher{stage: s, Rand: r, grows: grows, odds: []float64{0.15, 0.3, 0.6, 1}[r.IntN(4)], minSites: r.IntN(2), listed: 1 + r.IntN(len(s.hosts))}).play()
 			})
 		})
 	}
@@ -41,9 +47,10 @@ type launcher struct {
 	*stage
 	*rand.Rand
 	minSites, listed int
+	grows            bool
 	odds             float64  // that a relay is sent away
 	current          []*pupil // by site
-	away             []bool   // by relay
+	away             []panel.Address
 }
 
 func (l *launcher) play() {
@@ -58,6 +65,9 @@ func (l *launcher) play() {
 		if turn < spoilAt && l.IntN(3) == 0 {
 			spoil = l.copyDisk(site, id)
 		}
+		if l.grows {
+			spoil = func() {}
+		}
 		switch l.IntN(4) {
 		case 0:
 			l.sendAway(l.drawAway())
@@ -66,6 +76,7 @@ func (l *launcher) play() {
 		default:
 			frozen = append(frozen, l.freeze())
 			l.sendAway(l.drawAway())
+			l.mayGrow()
 			l.relaunch()
 		}
 		if turn == spoilAt {
@@ -85,7 +96,7 @@ func (l *launcher) play() {
 	for _, a := range l.actors {
 		a.kill()
 	}
-	l.sendAway(make([]bool, len(l.away)))
+	l.sendAway(nil)
 	l.trainAll(l.job(len(l.hosts)))
 }
 
@@ -100,6 +111,7 @@ func (l *launcher) freeze() (wake func()) {
 	plug := l.unplugAll(l.current...)
 	return func() {
 		l.sendAway(away)
+		l.mayGrow()
 		plug()
 		if crashed < len(cfg.Hosts) {
 			l.train(mesh.Site(crashed), 0, cfg)
@@ -108,24 +120,44 @@ func (l *launcher) freeze() (wake func()) {
 }
 
 // drawAway picks among the relays that were there last, and leaves one at each of the founders' sites.
-func (l *launcher) drawAway() (away []bool) {
-	for i := range slices.Concat(l.relays...) {
-		away = append(away, l.Float64() < l.odds && (l.away == nil || !l.away[i]))
+func (l *launcher) drawAway() (away []panel.Address) {
+	for _, r := range slices.Concat(l.relays...) {
+		if l.Float64() < l.odds && !slices.Contains(l.away, r.Address) {
+			away = append(away, r.Address)
+		}
 	}
-	for site, relays := range l.relays[:l.listed] {
-		if own := away[site*len(relays):][:len(relays)]; !slices.Contains(own, false) {
-			own[l.IntN(len(own))] = false
+	for _, own := range l.relays[:l.listed] {
+		if !slices.ContainsFunc(own, func(r *stagedRelay) bool { return !slices.Contains(away, r.Address) }) {
+			spared := own[l.IntN(len(own))].Address
+			away = slices.DeleteFunc(away, func(a panel.Address) bool { return a == spared })
 		}
 	}
 	return away
 }
 
+// mayGrow adds relays to some sites or to all, perhaps just as all that they had go away.
+func (l *launcher) mayGrow() {
+	if !l.grows || len(slices.Concat(l.relays...)) > 12 || l.IntN(2) == 0 {
+		return
+	}
+	sites, away := (mesh.Below(len(l.hosts)) &^ mesh.SiteSet(l.IntN(2)*l.IntN(16))).Sites(), slices.Clone(l.away)
+	for _, site := range sites[:l.IntN(2)*len(sites)] {
+		for _, r := range l.relays[site] {
+			away = append(away, r.Address)
+		}
+	}
+	l.sendAway(away)
+	count := 1 + l.IntN(5)
+	l.Log(count, "relays are added at", sites)
+	l.addRelays(count, sites...)
+}
+
 // sendAway silences just these relays. The others now see the ends of the processes that have died.
-func (l *launcher) sendAway(away []bool) {
+func (l *launcher) sendAway(away []panel.Address) {
 	l.Log(time.Now().Format(time.TimeOnly), "away:", away)
 	l.away = away
 	for site := range l.relays {
-		l.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) { r.silent = away[site*len(l.relays[0])+int(r.Relay)] })
+		l.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) { r.silent = slices.Contains(away, r.Address) })
 	}
 	for _, a := range l.actors {
 		if a.closed.Err() != nil {

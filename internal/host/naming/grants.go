@@ -13,7 +13,7 @@ type grants map[relay]grant
 type grant struct {
 	candidate
 	hold
-	sources []panel.Address // see panel.Answer
+	sources, unmet []panel.Address // see panel.Answer
 }
 
 // note takes in a grant, which came when so many questions had been asked.
@@ -23,10 +23,20 @@ func (g grants) note(a *panel.Answer, asked uint64) {
 		h = hold{life: a.Voter.Life, after: asked}
 	}
 	h.upTo = max(h.upTo, a.Number)
-	g[relayOf(a.Voter)] = grant{candidate{a.Voter, a.Unfit}, h, a.Sources}
+	g[relayOf(a.Voter)] = grant{candidate{a.Voter, a.Unfit}, h, a.Sources, a.Unmet}
 }
 
 func (g grants) has(r relay) bool { return g[r].life != 0 }
+
+// strangersTo counts those that may have been added after another relay, and have yet to meet it.
+func (g grants) strangersTo(r relay, among []relay) (count int) {
+	for _, other := range among {
+		if slices.Contains(g[other].unmet, panel.Address{Site: r.site, Relay: r.id}) {
+			count++
+		}
+	}
+	return count
+}
 
 func (g grants) at(site mesh.Site) (all []candidate) {
 	for r, granted := range g {

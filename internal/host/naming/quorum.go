@@ -8,6 +8,7 @@ import (
 )
 
 // This file says whose answers are enough. Each writer's relays share two with each reader's, since one disk may be bad.
+// Relays that have been added, and have yet to meet those before them, are together taken for that one.
 // The sets follow from the cluster file and the view alone: no timer, and no relay's silence, makes one smaller.
 //
 //	the fact            is written at                         and read at
@@ -23,7 +24,7 @@ import (
 
 const (
 	// leastWitnesses is the fewest relays that can bear a dead one and a bad disk together.
-	leastWitnesses = 4
+	leastWitnesses = 1 + panel.Borrowed
 	// leastHolders is how many must have a fact for it to outlast both.
 	leastHolders = 3
 )
@@ -68,20 +69,27 @@ func (c *Config) registrars(site mesh.Site) []relay {
 func (c *Config) lackOfRegistrars(answered func(relay) bool) []relay {
 	all := c.registrars(c.site())
 	missing := without(all, answered)
-	if len(all)-len(missing) >= (len(all)+3)/2 {
+	if isQuorum(len(all)-len(missing), all) {
 		return nil
 	}
 	return missing
 }
 
+func isQuorum(some int, registrars []relay) bool { return some >= (len(registrars)+3)/2 }
+
 // lackOfClaim is lackOfRegistrars for a claim. Of three, two will do if neither can lack one that it has granted:
 // each has caught up with both others, and they have held this one at the same moment.
+// Those that have never met a silent one count as one. It may have granted a claim, in a smaller quorum, before they were added.
 func (c *Config) lackOfClaim(g grants) []relay {
 	all := c.registrars(c.site())
 	if len(all) == 3 && len(without(all, func(r relay) bool { return g.standsFor(r, all) })) <= 1 {
 		return nil
 	}
-	return c.lackOfRegistrars(g.has)
+	missing := without(all, g.has)
+	if slices.ContainsFunc(missing, func(r relay) bool { return !isQuorum(len(all)-len(missing)-max(g.strangersTo(r, all)-1, 0), all) }) {
+		return missing
+	}
+	return nil
 }
 
 // movable reports whether a view's panel could come to leave out one of its sites' relays.

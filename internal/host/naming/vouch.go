@@ -25,6 +25,7 @@ type voucher struct {
 	wiped uint64 // when it was last found to have lost a copy; zero if it never was
 	last  uint64 // that it answered, with a copy, and having caught up
 	stamp panel.Stamp
+	added bool // see panel.Answer.Strangers
 }
 
 // sole reports whether this site is the job's only one.
@@ -35,7 +36,7 @@ func (k *Keeper) noteCopy(a *panel.Answer) {
 	if v.copy != 0 && v.copy != a.Voter.Copy {
 		v.wiped = k.number
 	}
-	v.copy, v.stamp = a.Voter.Copy, a.Stamp
+	v.copy, v.stamp, v.added = a.Voter.Copy, a.Stamp, len(a.Strangers(k.view)) > 0
 	if v.copy != 0 && !a.CatchingUp {
 		v.last = max(v.last, a.Number)
 	}
@@ -106,7 +107,8 @@ func (k *Keeper) vouchedBy(speaks func(relay) bool) bool {
 		})
 		return isMost(len(far)-len(mute), far)
 	}
-	return (len(near) > 1 && remembered) || (most(k.vouchers.far) && most(k.cfg.vouchersOf(k.view)))
+	senior := slices.ContainsFunc(near, func(r relay) bool { return !k.vouchers.of[r].added })
+	return (len(near) > 1 && remembered && senior) || (most(k.vouchers.far) && most(k.cfg.vouchersOf(k.view)))
 }
 
 // Vouched reports whether a job on one site is known to have had its name in every life of its site's relays that has been seen.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -11,11 +12,12 @@ import (
 // each host require both panels, and drops the old one once all do. A sealed host of a fixed job holds that up for good.
 type Mover struct {
 	poll
-	from    panel.Stamp // of the view that it is moving
-	move    panel.View  // that view with both panels, until it is stored
-	stored  answers
-	heard   answers // all that have answered, whatever they said
-	vouched bool
+	from      panel.Stamp // of the view that it is moving
+	move      panel.View  // that view with both panels, until it is stored
+	stored    answers
+	heard     answers // all that have answered, whatever they said
+	vouched   bool
+	strangers map[panel.Voter][]panel.Voter // of each that has stored it
 }
 
 // NewMover returns one that has no move under way.
@@ -36,11 +38,14 @@ func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, re
 	}
 	if newest := m.move.Panels[len(m.move.Panels)-1]; wanted != nil && !slices.Equal(wanted, newest.Voters) {
 		m.move.Panels = []panel.Panel{view.Panels[0], {Move: newest.Move + 1, Voters: wanted}}
-		m.stored, m.heard = nil, nil
+		m.stored, m.heard, m.strangers = nil, nil, map[panel.Voter][]panel.Voter{}
 		m.begin()
 	}
 	m.vouched = vouched
 	if awaited := m.Awaited(); len(awaited) > 0 {
+		if len(m.unmet()) > 0 { // they may have met by now
+			awaited = m.move.Panels[1].Voters
+		}
 		m.repeat(now, panel.Store, panel.Question{View: m.move}, awaited)
 		return view
 	}
@@ -63,7 +68,26 @@ func (m *Mover) Awaited() []panel.Voter {
 	if m.Unvouched() {
 		return m.move.Panels[0].Voters
 	}
-	return nil
+	return m.unmet()
+}
+
+// unmet returns the old voters of sites whose new ones may all have been added since a fence, if there are two such sites: founders fence no more.
+func (m *Mover) unmet() (old []panel.Voter) {
+	var trusted, doubted mesh.SiteSet
+	for _, v := range m.move.Panels[1].Voters {
+		if len(m.strangers[v]) == 0 {
+			trusted = trusted.With(v.Site)
+		}
+	}
+	for _, v := range m.move.Panels[1].Voters {
+		if !(trusted | doubted).Has(v.Site) {
+			doubted, old = doubted.With(v.Site), append(old, m.strangers[v]...)
+		}
+	}
+	if doubted.Len() < 2 {
+		return nil
+	}
+	return old
 }
 
 // Unvouched reports whether a run on one site has heard only relays that may have lost a fence, and nobody has vouched for it.
@@ -83,6 +107,6 @@ func (m *Mover) Answered(a *panel.Answer) {
 	v := a.Voter
 	m.heard = append(m.heard.without(v), v)
 	if slices.Contains(m.move.Panels[1].Voters, v) {
-		m.stored = append(m.stored.without(v), v)
+		m.stored, m.strangers[v] = append(m.stored.without(v), v), a.Strangers(m.move)
 	}
 }

@@ -46,7 +46,7 @@ func (p *process) openDesk() (desk *panel.Desk) {
 	random := rand.New(rand.NewPCG(uint64(p.epoch.UnixNano()), uint64(p.lives)))
 	desk = panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), func() { p.after(0, work) })
 	if n := p.world.name; n != nil && n.turns != nil {
-		desk.Edition = panel.EditionOf(newRevision, p.world.relaysOfSites())
+		desk.SetFile(newRevision, p.world.relaysOfSites())
 	}
 	return desk
 }

@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -24,8 +25,8 @@ const (
 // Desk keeps a relay's forwarding from waiting for its disk. The relay's lock guards it. Its work waits until
 // one worker takes it as a Batch, runs that outside the lock, in one transaction, and hands it to Finish.
 type Desk struct {
-	// Edition is that of the relay's cluster file, which its owner keeps up to date.
-	Edition Edition
+	edition Edition   // of the relay's cluster file
+	elders  []Address // that a new disk would have, by that file
 
 	acceptor *Acceptor // only a running batch uses it
 	wake     func()
@@ -41,6 +42,7 @@ type Desk struct {
 	ends   uint64
 	self   Voter
 	pulled mesh.SiteSet
+	unmet  []Address // but for those that have left the cluster file
 	health Health
 	recent [2]map[RunID]summary // the younger first
 }
@@ -106,7 +108,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 
 func (d *Desk) signed(now time.Time, a Answer) Answer {
 	a.Unfit, a.Unsaved, a.CatchingUp = d.Health(now).Unfit(), d.health.Fault != nil, d.CatchingUp(now)
-	a.Edition = d.Edition
+	a.Edition, a.Unmet = d.edition, d.unmet
 	if a.Verb == Claim {
 		a.Sources = d.sources()
 	}
@@ -183,12 +185,13 @@ func (d *Desk) remember(id RunID, s summary) {
 
 // Batch is work for the disk.
 type Batch struct {
-	acceptor *Acceptor
-	sync     bool
-	chores   []*chore
-	pulled   mesh.SiteSet
-	size     int64
-	ends     uint64
+	acceptor      *Acceptor
+	sync          bool
+	chores        []*chore
+	elders, unmet []Address
+	pulled        mesh.SiteSet
+	size          int64
+	ends          uint64
 }
 
 // Take returns all that is waiting; nil if nothing is, or if the last batch has yet to be finished.
@@ -197,7 +200,7 @@ func (d *Desk) Take(now time.Time) *Batch {
 		return nil
 	}
 	// A slow disk is tried only while it has nothing else to do.
-	b := &Batch{acceptor: d.acceptor, sync: d.dueSync(now) && (len(d.waiting) == 0 || d.health.Delay < SlowDisk), chores: d.waiting}
+	b := &Batch{acceptor: d.acceptor, sync: d.dueSync(now) && (len(d.waiting) == 0 || d.health.Delay < SlowDisk), chores: d.waiting, elders: d.elders}
 	d.waiting, d.taken = nil, now
 	return b
 }
@@ -211,6 +214,7 @@ func (b *Batch) Run() {
 		for _, c := range b.chores {
 			c.run(b.acceptor, x)
 		}
+		b.unmet = slices.DeleteFunc(x.unmet(b.elders), func(a Address) bool { return !slices.Contains(b.elders, a) })
 		b.pulled, b.ends, b.size = x.pulled(), x.ends(), x.tx.Size()
 	})
 }
@@ -228,7 +232,7 @@ func (d *Desk) Finish(now time.Time, b *Batch) {
 		d.tried, d.health.Delay = now, 0
 	}
 	d.health = Health{Fault: a.fault, Delay: d.Health(now).Delay, Full: b.size >= a.Limit, Size: b.size}
-	d.self, d.pulled, d.ends, d.taken = a.self, b.pulled, b.ends, time.Time{}
+	d.self, d.pulled, d.unmet, d.ends, d.taken = a.self, b.pulled, b.unmet, b.ends, time.Time{}
 	for _, c := range b.chores {
 		if c.done != nil {
 			c.done(now)

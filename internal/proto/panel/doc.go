@@ -15,5 +15,5 @@
 //
 // record.go has what is kept, and question.go what is asked. An Acceptor (acceptor.go) answers from a
 // Storage (store.go), whose keys are in index.go. A Desk (desk.go) stands between it and the relay's
-// forwarding, and catches up from other relays (pull.go). unsaved.go is for a disk that cannot be written, and wills.go for hosts' last words.
+// forwarding, and catches up from other relays (pull.go, elders.go). unsaved.go is for a disk that cannot be written, and wills.go for hosts' last words.
 package panel

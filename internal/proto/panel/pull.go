@@ -133,11 +133,14 @@ func (d *Desk) pull(now time.Time, site mesh.Site, peers Peers) {
 	c := d.catching[site]
 	// In a cluster of three, founders trust a relay only once it has pulled from both others.
 	enough := c.done && c.tries == 0 && (!d.caughtUp || len(d.sources()) > 1)
-	if enough || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
+	if (enough && (!d.caughtUp || len(d.unmet) == 0)) || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
 		return
 	}
 	c.vacant = !peers.Listed(site)
 	untried := d.untried(now, site, peers)
+	if enough {
+		untried = d.unmetAmong(site, untried)
+	}
 	if c.tries == 0 || c.tries == pullTries || !slices.Contains(untried, c.request.To.Relay) {
 		c.tries = 0
 		if len(untried) == 0 {
@@ -239,7 +242,7 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 		return
 	}
 	c.sources, c.tries, c.ends = append(c.sources, p.From.Relay), 0, c.first.Ends
-	c.done = c.first.CaughtUp || len(c.sources) >= mostSources
+	c.done = c.done || c.first.CaughtUp || len(c.sources) >= mostSources
 	var gained mesh.SiteSet
 	if site == d.self.Site {
 		gained = c.first.Pulled
@@ -251,6 +254,13 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 		d.add(&chore{vital: true, run: func(a *Acceptor, x index) {
 			if a.self.Life == p.Life {
 				x.setPulled(x.pulled() | gained)
+			}
+		}})
+	}
+	if slices.Contains(d.unmet, p.From) {
+		d.add(&chore{vital: true, run: func(a *Acceptor, x index) {
+			if a.self.Life == p.Life {
+				x.meet(p.From)
 			}
 		}})
 	}

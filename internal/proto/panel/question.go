@@ -105,8 +105,9 @@ type Answer struct {
 	Pulled     mesh.SiteSet // the sites that this disk has ever pulled from, or a sibling had when it was copied
 	Checks     uint32       // with Read: rises while the run's delegate at this site asks how it stands
 
-	Sources []Address `since:"3" most:"8"` // with Claim: relays from which this life has pulled every run
-	Edition Edition   `since:"3"`          // of the relay's cluster file
+	Sources []Address `since:"3" most:"8"`   // with Claim: relays from which this life has pulled every run
+	Edition Edition   `since:"3"`            // of the relay's cluster file
+	Unmet   []Address `since:"3" most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
 }
 
 // These are the tags on Answer.Records and Answer.Sources.

@@ -14,7 +14,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/relay/lane/tcp"
@@ -72,7 +71,8 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	r.runs = r.newRuns()
 	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: c.Width(), Relays: c.RelayIDs(r.site),
 		LaneRate: config.BytesPerSecond(c.LaneMbps), Policies: c.PoliciesFrom(r.site), Uplink: c.UplinkOf(r.site), Desk: r.runs.desk}, time.Now())
-	r.core.Revision, r.runs.desk.Edition = c.Revision, panel.EditionOf(c.Revision, c.RelaysOfSites())
+	r.core.Revision = c.Revision
+	r.runs.desk.SetFile(c.Revision, c.RelaysOfSites())
 	r.driver = drive.New(r.core, nil)
 	r.draining, r.drain = context.WithCancel(context.Background())
 	return r, nil
@@ -141,7 +141,8 @@ func (r *Relay) connect(ctx context.Context) {
 			r.driver.Do(func(time.Time) {
 				r.core.Widen(c.Width())
 				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site), c.UplinkOf(r.site))
-				r.core.Revision, r.runs.desk.Edition = c.Revision, panel.EditionOf(c.Revision, c.RelaysOfSites())
+				r.core.Revision = c.Revision
+				r.runs.desk.SetFile(c.Revision, c.RelaysOfSites())
 			})
 			r.cluster.Store(c) // only now is there room for those that it lets in
 			pairings.Keep(ctx, r.farSites(), r.pair)

@@ -3,6 +3,8 @@ package braid
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -687,7 +689,6 @@ func TestAJobOutlivesDisksThatAreReplacedInTurnWhileAHostIsDown(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T) {
-	known.Issue(t, "sole-member-and-two-new-disks", "job is lost")
 	perform(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		plug := sole.unplug()
@@ -697,6 +698,34 @@ func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T
 		plug()
 		s.keepCommitting(sole)
 	})
+}
+
+// While it is away every disk is replaced, in a drawn order, each once the last has caught up. In half of the draws it has been replaced too.
+func TestDisksThatAreReplacedInTurnTellASoleMemberTheTruth(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 17))
+			perform(t, 2+r.IntN(3), 1, func(s *stage) {
+				s.setRelays(1 + r.IntN(2))
+				cfg, relays := elasticAt("a", 1), slices.Concat(s.relays...)
+				sole := s.trainAll(cfg)[0]
+				plug, relaunchAt := sole.unplug(), r.IntN(2*len(relays))
+				for turn, i := range r.Perm(len(relays)) {
+					if turn == relaunchAt {
+						killAll(s.trainAll(cfg))
+					}
+					s.emptyDisks(relays[i].Site, int(relays[i].Relay))
+					s.letRelaysMeet()
+				}
+				if relaunchAt < len(relays) {
+					s.staysOut(sole, plug, ErrReplaced)
+					return
+				}
+				plug()
+				s.keepCommitting(sole)
+			})
+		})
+	}
 }
 
 func TestALaunchAfterAPowerLossBeginsBesideARelayThatIsLongDead(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // A job on one site may come to hear only relays that have restarted, and any one of those may have lost a fence with its disk.
 // So a second relay of that site must vouch for the job, or else most of a few at other sites (quorum.go).
-// One of them must also have kept its copy of the run, so that the loss of every disk is not taken for the lack of a fence.
+// One of them must also remember the run, so that the loss of every disk is not taken for the lack of a fence.
 // A fixed job does not ask that of other sites, as it would not if it ran on them.
 
 // vouchers follows what relays have said of a run. Its times are the numbers of the keeper's questions.
@@ -21,11 +21,13 @@ type vouchers struct {
 }
 
 type voucher struct {
-	copy  uint64
-	wiped uint64 // when it was last found to have lost a copy; zero if it never was
-	last  uint64 // that it answered, with a copy, and having caught up
-	stamp panel.Stamp
-	added bool // see panel.Answer.Strangers
+	copy   uint64
+	wiped  uint64 // when it was last found to have lost a copy; zero if it never was
+	last   uint64 // that it answered, with a copy, and having caught up
+	stamp  panel.Stamp
+	lost   uint64   // the copy that it had when the job was last known to have its name, if it has lost that
+	copied []uint64 // see panel.Answer
+	added  bool     // see panel.Answer.Strangers
 }
 
 // sole reports whether this site is the job's only one.
@@ -34,8 +36,12 @@ func (k *Keeper) sole() bool { return k.view.Sites() == mesh.SetOf(k.cfg.site())
 func (k *Keeper) noteCopy(a *panel.Answer) {
 	v := k.vouchers.of[relayOf(a.Voter)]
 	if v.copy != 0 && v.copy != a.Voter.Copy {
-		v.wiped = k.number
+		if k.keeps(relayOf(a.Voter)) {
+			v.lost = v.copy
+		}
+		v.wiped, v.last = k.number, 0
 	}
+	v.copied = a.Copied
 	v.copy, v.stamp, v.added = a.Voter.Copy, a.Stamp, len(a.Strangers(k.view)) > 0
 	if v.copy != 0 && !a.CatchingUp {
 		v.last = max(v.last, a.Number)
@@ -89,8 +95,25 @@ func (k *Keeper) hasVouched(r relay) bool {
 	return k.vouchers.doubted != 0 && k.wordOf(r).last >= k.vouchers.doubted
 }
 
-// remembers is true of a relay that has never been heard: only an answer shows a disk to be lost.
+// remembers reports whether a relay has kept its copy, or has taken in one that any founders must have fenced:
+// that of a relay of this site, or those of most vouchers.
 func (k *Keeper) remembers(r relay) bool {
+	own, far := k.ownRelays(), k.vouchers.far
+	forgetful := without(slices.Concat(own, far, []relay{r}), k.keeps)
+	for before := 0; len(forgetful) != before; { // one may have it from another
+		before, forgetful = len(forgetful), without(forgetful, func(heir relay) bool {
+			source := func(other relay) bool {
+				v, copied := k.vouchers.of[other], k.vouchers.of[heir].copied
+				return (!k.keeps(other) && slices.Contains(copied, v.lost)) || (!slices.Contains(forgetful, other) && slices.Contains(copied, v.copy))
+			}
+			return slices.ContainsFunc(own, source) || isMost(len(far)-len(without(far, source)), far)
+		})
+	}
+	return !slices.Contains(forgetful, r)
+}
+
+// keeps is true of a relay that has never been heard: only an answer shows a disk to be lost.
+func (k *Keeper) keeps(r relay) bool {
 	wiped := k.vouchers.of[r].wiped
 	return wiped == 0 || wiped < k.vouchers.open
 }

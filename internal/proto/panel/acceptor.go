@@ -106,7 +106,7 @@ func (a *Acceptor) hostEnded(x index, p Process) {
 
 // keep replaces an entry's record, and returns the entry as it then is.
 func (a *Acceptor) keep(x index, old entry, r Record) (e entry, fits bool) {
-	e = entry{old.copy, r}
+	e = entry{old.copy, r, old.copied}
 	e.learn(a.gone)
 	switch {
 	case r.Standing == Unknown || r.Standing.Finished():
@@ -136,7 +136,7 @@ func (a *Acceptor) answer(x index, q Question) Answer {
 			answer.Refusal = Invalid
 		}
 	}
-	answer.Voter.Copy, answer.Standing, answer.Stamp = e.copy, e.Standing, e.View.Stamp()
+	answer.Voter.Copy, answer.Copied, answer.Standing, answer.Stamp = e.copy, e.copied, e.Standing, e.View.Stamp()
 	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && x.onDisk(q.Run) {
 		answer.Voter.Copy = 0
 	}

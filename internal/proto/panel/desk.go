@@ -64,9 +64,10 @@ type summary struct {
 	standing Standing
 	stamp    Stamp
 	checks   uint32
+	copied   []uint64
 }
 
-func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0} }
+func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0, e.copied} }
 
 // chore is one piece of work for the disk.
 type chore struct {
@@ -91,7 +92,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 			d.remember(q.Run, s)
 		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
-		answer.Voter.Copy = s.copy
+		answer.Voter.Copy, answer.Copied = s.copy, s.copied
 		reply(now, d.signed(now, answer))
 		if !s.stamp.After(q.Stamp) {
 			return

@@ -31,6 +31,7 @@ const wasElastic = 1 << 7
 type entry struct {
 	copy   uint64
 	Record `wire:"message"`
+	copied []uint64 `since:"3"` // see Answer.Copied
 }
 
 // index reads and writes runs in one transaction, at a relay of one site.

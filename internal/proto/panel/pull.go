@@ -51,6 +51,7 @@ type Pull struct {
 	Records  []Record   `most:"64"`
 	CaughtUp bool       // its sender has had all that its own site knows
 	Pulled   mesh.SiteSet
+	Copies   []uint64 `since:"3" most:"64"` // its sender's, of each of the records
 }
 
 // Finished is all that is left of a run.
@@ -272,7 +273,8 @@ func pageOf(x index, request Pull) Pull {
 	p := Pull{From: request.To, To: request.From, Life: request.Life, After: request.After, IsPage: true, Pulled: x.pulled(), Ends: x.ends()}
 	records, runs, last := page{room: pageBytes}, 0, request.After
 	for key, value := range x.tx.Scan(keyRun, request.After.key()) {
-		r := x.decode(runOf(key), value).Record
+		e := x.decode(runOf(key), value)
+		r := e.Record
 		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
 		full := runs == pageRuns || (runs > 0 && len(value) > records.room)
 		if full || (!r.Standing.Finished() && !records.add(r)) {
@@ -281,6 +283,8 @@ func pageOf(x index, request Pull) Pull {
 		}
 		if r.Standing.Finished() {
 			p.Finished = append(p.Finished, Finished{r.Run, r.Elastic, r.Standing == Ended})
+		} else {
+			p.Copies = append(p.Copies, e.copy)
 		}
 		runs, last = runs+1, r.Run
 	}
@@ -300,8 +304,11 @@ func (a *Acceptor) merge(x index, p Pull) (merged []entry) {
 			theirs[len(theirs)-1].Standing = Ended
 		}
 	}
-	for _, other := range theirs {
+	for i, other := range theirs {
 		e := x.get(other.Run)
+		if i < len(p.Copies) {
+			e.copied = mesh.Merge(e.copied, p.Copies[i:i+1], mostCopied)
+		}
 		r := e.Record
 		if r.Standing == Unknown {
 			r.Name, r.Elastic = other.Name, other.Elastic

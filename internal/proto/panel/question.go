@@ -108,10 +108,12 @@ type Answer struct {
 	Sources []Address `since:"3" most:"8"`   // with Claim: relays from which this life has pulled every run
 	Edition Edition   `since:"3"`            // of the relay's cluster file
 	Unmet   []Address `since:"3" most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
+	// Copied has the first few of other relays' copies of the run that this one has taken in. It has any fence that they had by then.
+	Copied []uint64 `since:"3" most:"8"`
 }
 
-// These are the tags on Answer.Records and Answer.Sources.
-const mostRecords, mostNamedSources = 64, 8
+// These are the tags on Answer.Records, Answer.Sources and Answer.Copied.
+const mostRecords, mostNamedSources, mostCopied = 64, 8, 8
 
 // Record returns the record of the run that was asked about, if the answer has it.
 func (a *Answer) Record() (r Record, ok bool) {

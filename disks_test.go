@@ -18,6 +18,7 @@ type stagedRelay struct {
 	stage        *stage
 	desk         *panel.Desk // nil while it is down
 	silent       bool        // it runs, but nothing reaches it
+	secluded     bool        // nothing reaches it from other sites
 	disk, backup panel.Memory
 	delay        time.Duration // of each sync
 }
@@ -185,7 +186,7 @@ func (s *stage) parted(a, b mesh.Host) bool {
 }
 
 func (r *stagedRelay) hears(site mesh.Site) bool {
-	return r.desk != nil && !r.silent && !r.stage.parted(relaysOf(site), relaysOf(r.Site))
+	return r.desk != nil && !r.silent && (!r.secluded || site == r.Site) && !r.stage.parted(relaysOf(site), relaysOf(r.Site))
 }
 
 func (r *stagedRelay) InReach(_ time.Time, site mesh.Site) (ids []uint8) {
@@ -245,7 +246,7 @@ func (a *actor) ask(f *wire.Frame) {
 	}
 	s.after(delayBetween(from.Site, to), func() {
 		for _, r := range s.relays[to] {
-			if r.hears(to) && !s.parted(from, relaysOf(to)) {
+			if r.hears(to) && (!r.secluded || from.Site == to) && !s.parted(from, relaysOf(to)) {
 				r.desk.Ask(time.Now(), q, reply)
 			}
 		}

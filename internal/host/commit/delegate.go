@@ -374,7 +374,7 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}
-	d.site.failure, d.site.viewNews, d.site.toldSecret = e.failure, e.views.viewNews, e.cfg.secretFor(&e.views.viewNews)
+	d.site.failure, d.site.viewNews, d.site.postscript = e.failure, e.views.viewNews, e.cfg.postscriptTo(&e.views.viewNews)
 	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.sealing || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {

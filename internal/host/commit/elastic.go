@@ -621,7 +621,7 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
 	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve(),
-		toldSecret: e.cfg.secretFor(&e.views.viewNews)}
+		postscript: e.cfg.postscriptTo(&e.views.viewNews)}
 }
 
 // tellDelegate sends a plain host's state to its delegate.

@@ -23,11 +23,11 @@ func secretOf(h mesh.Host, life uint64, older []mesh.Host) Secret {
 func asCarried(b []byte, from, to mesh.Host, older []mesh.Host) []byte {
 	if slices.Contains(older, from) || slices.Contains(older, to) {
 		if m, err := decode(b); err == nil {
-			m.toldSecret = Secret{}
+			m.postscript = postscript{}
 			return encode(m)
 		}
 		if n, err := decodeNotice(b); err == nil {
-			n.toldSecret = Secret{}
+			n.postscript = postscript{}
 			return n.encode()
 		}
 	}

@@ -202,7 +202,7 @@ func (d *delegate) secretOf(founder mesh.Host) Secret {
 	if e := d.host; founder != e.cfg.Self {
 		return e.newsFrom(founder).secret
 	}
-	return d.site.toldSecret
+	return d.site.postscript.secret
 }
 
 // seekOwnJob gives up the job that this host has come back for, once the relays have no open run of it, or its hosts are all ready to found the next.

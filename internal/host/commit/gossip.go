@@ -113,7 +113,7 @@ func (m *Member) ofLastView(msg *message) bool {
 }
 
 func (m *Member) answer(to mesh.Host, msg *message) {
-	r := report{failure: m.failure, memory: m.pooled(nil), toldSecret: m.cfg.secretFor(&m.views.viewNews)}
+	r := report{failure: m.failure, memory: m.pooled(nil), postscript: m.cfg.postscriptTo(&m.views.viewNews)}
 	m.scratch = r.append(m.scratch[:0])
 	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch, r.wholeFor(msg))
 }

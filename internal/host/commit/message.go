@@ -67,7 +67,7 @@ type report struct {
 	held      mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
 	acceptor  acceptor[Fault]
 
-	toldSecret Secret `since:"3"` // see Config.secretFor
+	postscript postscript `since:"3"`
 }
 
 // failure says why a member has stopped.
@@ -111,7 +111,7 @@ func (r report) append(b []byte) []byte {
 func decode(b []byte) (*message, error) {
 	r := wire.NewReader(b)
 	m := &message{wire.Read[envelope](&r), wire.Read[report](&r)}
-	m.whole, m.secret = readView(&r, m.stamp), m.toldSecret
+	m.whole, m.secret, m.revision = readView(&r, m.stamp), m.postscript.secret, m.postscript.revision
 	if m.whole != nil {
 		s, err := wire.Decode[stored](m.whole.State)
 		r.Require(err == nil)

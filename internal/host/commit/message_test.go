@@ -45,7 +45,7 @@ func sampleMessage(v view, l ledger, f Fault, count uint64) *message {
 func sampleView(v panel.View) (viewNews, *panel.View) {
 	voters := []panel.Voter{{Site: 1, Relay: 2, Copy: 3, Life: 4}}
 	v.Number, v.Panels = 2, []panel.Panel{{Move: 1, Voters: voters}, {Move: 3, Voters: voters}}
-	return viewNews{panel.RunID{1}, v.Stamp(), true, true, false, 3, voters, Secret{}}, &v
+	return viewNews{panel.RunID{1}, v.Stamp(), true, true, false, 3, voters, Secret{}, 0}, &v
 }
 
 func TestMessageRoundTrip(t *testing.T) {

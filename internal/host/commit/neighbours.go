@@ -122,7 +122,7 @@ func inTurn(hosts []mesh.Host, turn int) mesh.Host { return hosts[turn/3%len(hos
 
 // revise encodes r into last, and reports whether that changed it.
 func (n *neighbourhood) revise(last *[]byte, r *report) bool {
-	r.toldSecret = n.cfg.secretFor(&r.viewNews)
+	r.postscript = n.cfg.postscriptTo(&r.viewNews)
 	n.scratch = r.append(n.scratch[:0])
 	if bytes.Equal(n.scratch, *last) {
 		return false

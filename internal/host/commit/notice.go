@@ -80,14 +80,14 @@ type news struct {
 
 	inReserve hostList `since:"3"` // to a delegate: see reserve.go
 
-	toldSecret Secret `since:"3"` // see Config.secretFor
+	postscript postscript `since:"3"`
 }
 
 // decodeNotice parses a notice. The result does not refer to b.
 func decodeNotice(b []byte) (*notice, error) {
 	r := wire.NewReader(b)
 	n := &notice{wire.Read[address](&r), wire.Read[news](&r)}
-	n.whole, n.secret = readView(&r, n.stamp), n.toldSecret
+	n.whole, n.secret, n.revision = readView(&r, n.stamp), n.postscript.secret, n.postscript.revision
 	inRange := max(n.sequence, n.standing.wants, n.standing.holds, n.replayed.holds) <= maxCounter &&
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
 	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })

@@ -56,6 +56,7 @@ func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answe
 func (*relays) Hosts() []int                   { return nil }
 func (*relays) RelaysOf(mesh.Site) []uint8     { return []uint8{0, 1} }
 func (*relays) Revisions() (_, _ uint32)       { return 0, 0 }
+func (*relays) RelaysRevision() uint32         { return 0 }
 func (*relays) RelaysOutdated() bool           { return false }
 func (*relays) RelaysUp(mesh.Site) []uint8     { return nil }
 func (*relays) Attached() bool                 { return true }

@@ -28,7 +28,20 @@ type viewNews struct {
 	required uint64        // the newest panel that all the site's hosts require
 	voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
 
-	secret Secret `wire:"-"` // none once the run has met a host of protocol 2. It travels at the end of the message
+	// These travel at the end of the message: see postscript.
+	secret   Secret `wire:"-"` // none once the run has met a host of protocol 2
+	revision uint32 `wire:"-"` // of the cluster file that lists those voters; zero in protocol 2
+}
+
+// postscript is what protocol 3 has added to viewNews.
+type postscript struct {
+	secret   Secret
+	revision uint32
+}
+
+func (c *Config) postscriptTo(n *viewNews) postscript {
+	own, _ := c.Cluster.Revisions()
+	return postscript{c.secretFor(n), own}
 }
 
 func (n *viewNews) sameView(other *viewNews) bool {
@@ -70,6 +83,7 @@ type views struct {
 	viewNews
 	present  panel.View
 	signing  Secret // the run's, even if it is no longer told
+	widest   uint32 // the newest cluster file from which it has taken voters that its own lacks
 	site     mesh.Site
 	elastic  bool
 	cluster  Cluster
@@ -180,10 +194,14 @@ func (v *views) listed(site mesh.Site) []panel.Voter {
 // liveVoters returns a panel's worth, from what the sites' delegates have said. A site that has said nothing keeps those
 // that it has. It returns nil if some site would have none.
 func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews) (all []panel.Voter) {
+	own, _ := v.cluster.Revisions()
 	for _, site := range sites.Sites() {
 		voters := v.listed(site)
 		if n := newsOf(site); n != nil && n.run == v.run && len(n.voters) > 0 {
-			if known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted); len(known) > 0 {
+			known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted)
+			if len(known) < len(n.voters) && n.revision > own { // the others have been added since
+				voters, v.widest = n.voters, max(v.widest, n.revision)
+			} else if len(known) > 0 {
 				voters = known
 			}
 		}
@@ -195,7 +213,7 @@ func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews)
 	return all
 }
 
-// unlisted reports whether this host's cluster file lacks a relay, so that it cannot be asked to vote.
+// unlisted reports whether this host's cluster file lacks a relay.
 func (v *views) unlisted(voter panel.Voter) bool {
 	return !slices.Contains(v.cluster.RelaysOf(voter.Site), voter.Relay)
 }
@@ -221,7 +239,7 @@ func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
 // dated returns a view that is about to get voters or seats from this host's cluster file.
 func (v *views) dated(view panel.View) panel.View {
 	own, _ := v.cluster.Revisions()
-	view.Revision = max(v.present.Revision, own)
+	view.Revision = max(v.present.Revision, own, v.widest)
 	return view
 }
 

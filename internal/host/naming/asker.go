@@ -31,6 +31,8 @@ type Cluster interface {
 	Revisions() (own, newest uint32)
 	// RelaysOutdated reports whether a relay has answered with a newer file, which lists other relays.
 	RelaysOutdated() bool
+	// RelaysRevision returns the newest revision that is known to list the same relays as this host's file.
+	RelaysRevision() uint32
 }
 
 func (c *Config) site() mesh.Site { return c.Self.Host.Site }

@@ -29,9 +29,9 @@ func RelayRemoved(c Cluster, v panel.View, voter panel.Voter) bool {
 	return !slices.Contains(c.RelaysOf(voter.Site), voter.Relay) && isCurrent(c, v)
 }
 
-// lackOfFile has a founder wait while its cluster file is too old to say who may be in a view.
+// lackOfFile has a founder wait while its cluster file is too old to say which relays may know of a view.
 func (c *Config) lackOfFile(v panel.View) Wait {
-	if len(v.Seats) == 0 || isCurrent(c.Cluster, v) {
+	if len(v.Seats) == 0 || isCurrent(c.Cluster, v) || (v.Revision != 0 && c.Cluster.RelaysRevision() >= v.Revision) {
 		return c.lackOfRelayList()
 	}
 	return c.awaitFile(v.Revision)

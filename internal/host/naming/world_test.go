@@ -47,6 +47,7 @@ func (w *world) start(site mesh.Site, id int, disk panel.Memory) {
 
 func (w *world) Hosts() []int             { return slices.Repeat([]int{2}, len(w.relays)) }
 func (*world) Revisions() (_, _ uint32)   { return 0, 0 }
+func (*world) RelaysRevision() uint32     { return 0 }
 func (*world) RelaysOutdated() bool       { return false }
 func (*world) RelaysUp(mesh.Site) []uint8 { return nil }
 func (w *world) RelaysOf(site mesh.Site) (ids []uint8) {

@@ -37,7 +37,7 @@ func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, re
 		return view
 	}
 	if newest := m.move.Panels[len(m.move.Panels)-1]; wanted != nil && !slices.Equal(wanted, newest.Voters) {
-		m.move.Panels = []panel.Panel{view.Panels[0], {Move: newest.Move + 1, Voters: wanted}}
+		m.move.Panels, m.move.Revision = []panel.Panel{view.Panels[0], {Move: newest.Move + 1, Voters: wanted}}, view.Revision
 		m.stored, m.heard, m.strangers = nil, nil, map[panel.Voter][]panel.Voter{}
 		m.begin()
 	}

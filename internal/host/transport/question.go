@@ -39,11 +39,22 @@ func (t *Transport) RelaysOutdated() bool {
 	return t.newestFile.Revision > t.Access.Revision && t.newestFile != panel.EditionOf(t.newestFile.Revision, t.relaysOfSites)
 }
 
+// RelaysRevision returns the newest revision of the cluster file that is known to list the same relays as this host's.
+func (t *Transport) RelaysRevision() uint32 {
+	if t.RelaysOutdated() {
+		return t.Access.Revision
+	}
+	return max(t.Access.Revision, t.newestFile.Revision)
+}
+
 // Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
 // but a routine check of another site keeps to the trunk while all of that site's live relays answer: an idle lane's health is unknown.
 func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
 	if t.replaced || int(to) >= len(t.cfg.Hosts) || len(t.RelaysOf(to)) == 0 {
 		return
+	}
+	if to != t.cfg.Self.Site && q.Verb != panel.Check {
+		t.refer(now, to, q)
 	}
 	route := t.Access.PathTo(to)
 	if route == nil {
@@ -76,11 +87,18 @@ func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
 		return Invalid
 	}
 	t.unanswered[answer.Voter.Site]--
+	delete(t.referrals.awaited, answer.Voter.Address())
+	if !t.passBack(now, answer) {
+		t.useAnswer(now, answer)
+	}
+	return Used
+}
+
+func (t *Transport) useAnswer(now time.Time, answer panel.Answer) {
 	if answer.Edition.Revision > t.newestFile.Revision {
 		t.newestFile = answer.Edition
 	}
 	if t.OnAnswer != nil {
 		t.OnAnswer(now, answer)
 	}
-	return Used
 }

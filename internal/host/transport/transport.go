@@ -41,6 +41,7 @@ const (
 	TypeCommit
 	TypeTransfer
 	typeScout
+	typeReferral
 	types
 )
 
@@ -167,6 +168,7 @@ type Transport struct {
 	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	referrals     referrals
 	newestFile    panel.Edition      // that any relay has answered with
 	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
 
@@ -214,6 +216,7 @@ func New(cfg Config, now time.Time) *Transport {
 		deadline:    now,
 	}
 	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
+	t.referrals = referrals{awaited: map[panel.Address]time.Time{}, referrers: map[uint64]mesh.Host{}}
 	t.SetHosts(cfg.Hosts)
 	return t
 }
@@ -379,6 +382,8 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	switch {
 	case typ == typeAck:
 		return t.acked(now, p, pkt.Payload)
+	case typ == typeReferral:
+		verdict = t.takeReferral(now, from, pkt.Payload)
 	case typ < types && t.handlers[typ] != nil:
 		verdict = t.handlers[typ].Deliver(now, from, pkt.Payload, f)
 	case typ != typePing:

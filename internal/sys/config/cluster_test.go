@@ -236,6 +236,17 @@ func TestSitesKeepTheirIDsThroughEveryEdition(t *testing.T) {
 	wantError(t, Init(renumbered, dir), "always been site 0")
 }
 
+func TestANewAuthorityKeepsTheRevisionOfTheFileThatItIsGiven(t *testing.T) {
+	old, fresh := t.TempDir(), t.TempDir()
+	for hosts := range 3 {
+		check(t, Init(&Cluster{Name: "test", Sites: []Site{{Name: "a", Hosts: 1 + hosts, Relays: []Relay{{Addr: "a:1"}}}}}, old))
+	}
+	check(t, Init(must(LoadCluster(old+"/ca/cluster.yaml")), fresh))
+	if got := must(LoadNode(NodeFile(fresh, pki.Identity{Role: pki.Relay, Site: "a"}))).Cluster.Revision; got != 3 {
+		t.Errorf("revision 3 has become %d, so founders would wait for a file that no node has", got)
+	}
+}
+
 func TestAShareBecomesTheLinksPolicy(t *testing.T) {
 	for setting, want := range map[string]mesh.Policy{
 		"mbps: 8":             {Cap: 1e6},

@@ -22,7 +22,7 @@ func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 		return given, err
 	}
 	if last == nil {
-		c.Revision = 1
+		c.Revision = max(c.Revision, 1) // under a new authority, relays still have runs that name the old one's revisions
 		return given, c.numberSites(&given)
 	}
 	for id, site := range last.AllSites() {

@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A site's hosts may hear relays that no question from another site reaches: the one that takes it in may be cut from its siblings,
+// or have a cluster file that lacks them. Those hosts still make them voters. So a question that a far relay has long left
+// unanswered is also *referred* to a host of that site, which asks it there and sends the answers back.
+
+const (
+	// referAfter is over any round trip, and a few repeats.
+	referAfter = time.Second
+	// mostReferrers bounds the askers that a host keeps in mind. One that is forgotten asks again.
+	mostReferrers = 1024
+	// mostReferred leaves a frame room for a packet's headers.
+	mostReferred = wire.MaxFrame - 256
+	referralsFrom = wire.Protocol(3)
+)
+
+type referrals struct {
+	awaited   map[panel.Address]time.Time // since when each far relay has been asked, and has not answered directly
+	referrers map[uint64]mesh.Host        // by their questions' Asker
+	turn      int
+}
+
+// refer does so with a question that has just been asked of a far site, if that is due.
+func (t *Transport) refer(now time.Time, to mesh.Site, q panel.Question) {
+	r := &t.referrals
+	var silent []uint8
+	for _, id := range mesh.Merge(slices.Clone(q.Relays), t.RelaysOf(to), mesh.MaxRelays) {
+		relay := panel.Address{Site: to, Relay: id}
+		switch since, asked := r.awaited[relay]; {
+		case !q.IsFor(id):
+		case !asked:
+			r.awaited[relay] = now
+		case now.Sub(since) >= referAfter:
+			silent = append(silent, id)
+		}
+	}
+	if len(silent) == 0 {
+		return
+	}
+	hosts := slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(p *peer) bool {
+		return p.host.Site != to || !p.confirmed || p.protocol < referralsFrom || now.Sub(p.heard) > keepAlive
+	})
+	if len(hosts) > 0 {
+		slices.SortFunc(hosts, func(a, b *peer) int { return int(a.host.ID) - int(b.host.ID) })
+		r.turn, q.Relays = r.turn+1, silent
+		t.postReferral(now, hosts[r.turn%len(hosts)].host, false, wire.Append(nil, wire.Newest, q))
+	}
+}
+
+func (t *Transport) postReferral(now time.Time, to mesh.Host, isAnswer bool, body []byte) {
+	if len(body) <= mostReferred {
+		t.Post(now, to, typeReferral, wire.AppendBool(nil, isAnswer), body)
+	}
+}
+
+func (t *Transport) takeReferral(now time.Time, from mesh.Host, payload []byte) Verdict {
+	reader := wire.NewReader(payload)
+	if reader.Bool() {
+		answer := wire.Read[panel.Answer](&reader)
+		if reader.Err() != nil || answer.Voter.Life == 0 || answer.Voter.Site != from.Site {
+			return Invalid
+		}
+		t.useAnswer(now, answer)
+		return Used
+	}
+	q := wire.Read[panel.Question](&reader)
+	if reader.Err() != nil {
+		return Invalid
+	}
+	if len(t.referrals.referrers) >= mostReferrers {
+		clear(t.referrals.referrers)
+	}
+	t.referrals.referrers[q.Asker] = from
+	t.Ask(now, t.cfg.Self.Site, q)
+	return Used
+}
+
+// passBack sends an answer to the host that referred its question, and reports whether there is one.
+func (t *Transport) passBack(now time.Time, answer panel.Answer) bool {
+	to, referred := t.referrals.referrers[answer.Asker]
+	if referred {
+		t.postReferral(now, to, true, wire.Append(nil, wire.Newest, answer))
+	}
+	return referred
+}

@@ -101,6 +101,13 @@ func (s *stage) endLifeline(a *actor) {
 	})
 }
 
+// hangDisk restarts a relay that cannot read its file, until the function that it returns is called.
+func (s *stage) hangDisk(site mesh.Site, id int) (mend func()) {
+	mend = s.copyDisk(site, id)
+	s.eachRelay(site, []int{id}, func(r *stagedRelay) { r.load(panel.Memory{Fault: panel.ErrUnread}) })
+	return mend
+}
+
 func (r *stagedRelay) load(disk panel.Memory) {
 	r.disk = disk
 	if r.desk != nil {

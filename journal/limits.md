@@ -11,6 +11,8 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of [an elastic job too](bugs/elastic-doubt-outlasts-the-endpoints.md) |
+| A host in doubt is never told after 256 later wills | [Relays keep them all](bugs/old-wills-are-dropped.md) |
+| Each relay that is added is a bad disk | [Any number may be added](bugs/added-relays-fork-a-run.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
@@ -45,7 +47,7 @@ A relay that is taken out of the cluster file is taken to have stopped. In run 1
 Independent readers agreed with these, unless it says otherwise. Wider forms that they refuted have been fixed, or are known issues.
 
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
-  It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every relay that heard of their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) has restarted with no other in reach that had it.
+  It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every disk and every relay's memory that had their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) is lost.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
 - **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job. No independent reader has checked this one.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
@@ -59,9 +61,12 @@ These follow from [keeping views and names at the relays](names.md).
 - **If relays fail along with a host, some job must wait.** Two sites have two relays each. Run 1: relay 0 dies at both, and B restarts. Run 2: relay 1 does, and A restarts.
   Run 3: both relays 0 and the old B are paused, and run 1 is played. Then all of that dies, they wake, and B sees run 2. Either one of the first two must stop, or the third has two pasts. Both wait, and name the relays.
 - **A job is lost if more than half of its panel's disks are wiped while a host is down.** They may have accepted a successor, whose processes committed and died. Nothing that is left differs.
-- **A launch waits while all but one of the last run's sites have silent relays, and none of that run's processes is known to have ended.** They may be cut off with those relays, a step needs only one at each site, and the last site's may lose its disk.
+- **A launch waits while all but one of the last run's sites have silent relays, and none of that run's processes is known to have ended.** So after a loss of power, one dead relay stops the relaunch of a job on two sites, or on one.
+  Sites A and B have two relays each, and B0 is silent. Run 1: it is dead, and so are the old processes. Run 2: all those are paused. Founders see the same in both; say that they go on. In run 2, A1 and B1 then die, A0 loses its disk, and the rest wake.
+  They see what they would in run 3, which has no launch. There each site has a live relay and every host is up, so the job must go on. It then does in run 2, with one bad disk. Nothing that founders write helps, since no disk that they reached is left. On one site it takes no bad disk.
+- **A job waits while it needs two relays whose disks have hung since they started.** In one run their files have its fence, and in another not. To go on would be to believe two bad disks, and to give up would lose a job whose files are whole.
 - **Founders wait for a site that their relays' disks have never reached.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, and the founders' sites have been wiped behind a partition. Taking the site out of the cluster file says which it is.
-- **A founder waits for a silent host that had a seat, unless a relay saw it end or a spare is named for it.** It may be dead, or paused with the only state. `Join` names it.
+- **A founder waits for a silent host that had a seat, unless a relay saw it end or a spare is named for it.** In one run it is dead. In another it is paused, and has the only copy of committed steps, which a new run would give up for good. `Join` names it.
 
 These are of what callers mean, and of restarts.
 

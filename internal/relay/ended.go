@@ -136,7 +136,10 @@ func (r *Relay) copyWills(wills []mesh.Will) {
 		}
 		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
 		s.wills = slices.Insert(s.wills, at, w)
-		s.wills = s.wills[:min(len(s.wills), panel.MostWills)]
+		if len(s.wills) > panel.MostWills {
+			r.cfg.Desk.ArchiveWill(s.wills[panel.MostWills])
+			s.wills = s.wills[:panel.MostWills]
+		}
 	}
 }
 

@@ -6,6 +6,11 @@
 
 **Cause.** Relays show all their wills to everyone in turn, and so keep few.
 
-**Open.** A will could be kept in its run's record, and be given only to those who ask. That changes the record, and has not been tried.
+**Fix.** No relay drops a will. One that it no longer shows goes to an archive in its file, in the order of the commits that it counts (`panel/wills.go`). No step commits without a host, so its own will counts as many as it knows of, or one more.
+A host whose step stays open asks one relay after another for just those (`collective/oldwills.go`).
 
-**Test.** `TestAWillOutlastsAnyNumberOfLaterOnes`, which is expected to fail.
+**Cost.** About 60 bytes for each will, at every relay, for good. The file has a new kind of key, which the last release ignores. While any row shows a will, a step that stays open asks one question every two seconds.
+
+**Not taken.** Keeping a will in its run's record. It does not name its run, least of all if the last release wrote it, and a record goes when its run ends.
+
+**Test.** `TestAWillOutlastsAnyNumberOfLaterOnes` and `TestAHostInDoubtFindsAWillThatNoRowShowsAnyMore`.

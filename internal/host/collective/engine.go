@@ -97,8 +97,9 @@ func (e *Engine) dismiss(now time.Time) {
 
 // answered passes a relay's answer to the job that asked.
 func (e *Engine) answered(now time.Time, answer panel.Answer) {
-	if j := e.job(answer.Name); j != nil {
+	if j := e.job(answer.Name); j != nil && j.unread.Heeds(&answer) {
 		j.now = now
+		j.inheritFrom(now, &answer)
 		j.ledger.Answered(now, answer)
 		j.settle(now)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -93,6 +94,9 @@ type Job struct {
 	rawUntil         time.Time // see overload.go
 	overloadReported time.Time
 	residuals        map[residualName]*residual
+
+	archives archiveSearch
+	unread   naming.Unread
 }
 
 // protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.
@@ -384,6 +388,7 @@ func (j *Job) Close() {
 func (j *Job) tick(now time.Time) {
 	j.now = now
 	j.inherit(now)
+	j.searchArchives(now)
 	if !now.Before(j.ledger.Deadline()) {
 		j.ledger.Tick(now)
 	}

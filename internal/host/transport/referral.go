@@ -20,7 +20,7 @@ const (
 	// mostReferrers bounds the askers that a host keeps in mind. One that is forgotten asks again.
 	mostReferrers = 1024
 	// mostReferred leaves a frame room for a packet's headers.
-	mostReferred = wire.MaxFrame - 256
+	mostReferred  = wire.MaxFrame - 256
 	referralsFrom = wire.Protocol(3)
 )
 

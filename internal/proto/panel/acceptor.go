@@ -123,6 +123,8 @@ func (a *Acceptor) keep(x index, old entry, r Record) (e entry, fits bool) {
 func (a *Acceptor) answer(x index, q Question) Answer {
 	answer, e := Answer{Ticket: q.Ticket, Voter: a.self, Pulled: x.pulled(), Unfit: a.fault != nil, Unsaved: a.fault != nil}, x.get(q.Run)
 	switch {
+	case q.Verb == Read && q.Run == RunID{}:
+		answer.Wills = x.archived(q.Wills)
 	case q.Verb < Claim:
 	case q.Verb == Claim && e.Standing == Unknown && x.tx.Size() >= a.Limit:
 		answer.Refusal = Full
@@ -137,7 +139,7 @@ func (a *Acceptor) answer(x index, q Question) Answer {
 		}
 	}
 	answer.Voter.Copy, answer.Copied, answer.Standing, answer.Stamp = e.copy, e.copied, e.Standing, e.View.Stamp()
-	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && x.onDisk(q.Run) {
+	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && (x.onDisk(q.Run) || errors.Is(a.fault, ErrUnread)) {
 		answer.Voter.Copy = 0
 	}
 	switch {

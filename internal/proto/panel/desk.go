@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -109,7 +110,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 
 func (d *Desk) signed(now time.Time, a Answer) Answer {
 	a.Unfit, a.Unsaved, a.CatchingUp = d.Health(now).Unfit(), d.health.Fault != nil, d.CatchingUp(now)
-	a.Edition, a.Unmet = d.edition, d.unmet
+	a.Edition, a.Unmet, a.Unread = d.edition, d.unmet, errors.Is(d.health.Fault, ErrUnread)
 	if a.Verb == Claim {
 		a.Sources = d.sources()
 	}

@@ -19,6 +19,7 @@ const (
 	keyPulled     = "p" // a mesh.SiteSet: see Answer.Pulled
 	keyEnds       = "e" // a number: see Pull.Ends
 	keyWills      = "w" // a list of mesh.Will
+	keyOldWill    = "o" // commits, seal: a mesh.Will
 	keyUnmet      = "u" // a list of Address: see elders.go
 	keyRun        = "r" // id: an entry, or for a finished run the one byte of its standing, and wasElastic
 	keyOfName     = "n" // name, id: nothing; one for each unfinished run

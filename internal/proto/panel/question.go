@@ -59,6 +59,7 @@ type Question struct {
 	Stamp     Stamp     // the asker's, for Check
 	After     RunID     // for Look and Claim: only runs whose ids are higher
 	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
+	Wills     WillRange `since:"3"` // for Read: those that it wants from the archive
 }
 
 // IsFor reports whether a relay is asked.
@@ -109,7 +110,9 @@ type Answer struct {
 	Edition Edition   `since:"3"`            // of the relay's cluster file
 	Unmet   []Address `since:"3" most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
 	// Copied has the first few of other relays' copies of the run that this one has taken in. It has any fence that they had by then.
-	Copied []uint64 `since:"3" most:"8"`
+	Copied []uint64    `since:"3" most:"8"`
+	Unread bool        `since:"3"` // see ErrUnread
+	Wills  []mesh.Will `since:"3" most:"256"`
 }
 
 // These are the tags on Answer.Records, Answer.Sources and Answer.Copied.

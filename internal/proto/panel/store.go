@@ -19,6 +19,9 @@ type Storage interface {
 // ErrSwapped is what Update returns, wrapped, once the storage holds other contents: none after damage, or those of a file that it could not read before.
 var ErrSwapped = errors.New("its contents have been swapped")
 
+// ErrUnread is what a write fails with while the storage is empty only because its disk has hung ever since it was opened.
+var ErrUnread = errors.New("its disk does not answer, and it has yet to read its file")
+
 // Tx is one transaction. Values are never modified, and those that it returns last only as long as it does.
 type Tx interface {
 	Get(key string) []byte // nil if there is none

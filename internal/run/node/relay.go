@@ -103,7 +103,7 @@ func (r *Relay) Run(stop context.Context) {
 	r.node.Asking.Store(true)
 	r.wg.Go(func() { r.catchUp(ctx) })
 	r.wg.Go(func() { r.connect(ctx) })
-	r.wg.Go(func() { r.keepRuns(ctx) })
+	r.wg.Go(func() { r.attendDisk(ctx) })
 	stopOffering := r.makeOffers(ctx)
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.packets.Run(ctx) })

@@ -39,6 +39,23 @@ func (r *Relay) newRuns() runs {
 	return s
 }
 
+// lastWrite is how long a relay that is ending waits for its disk: longer than any but a hung one takes.
+const lastWrite = 2 * panel.SlowDisk
+
+// attendDisk runs keepRuns, and gives it up if that hangs once ctx has ended.
+func (r *Relay) attendDisk(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		r.keepRuns(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(lastWrite):
+	}
+}
+
 // keepRuns does the disk's work, outside the relay's lock, until ctx ends.
 func (r *Relay) keepRuns(ctx context.Context) {
 	s := &r.runs

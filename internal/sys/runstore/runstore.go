@@ -2,7 +2,7 @@
 //
 // No state of the file or its disk makes it panic. A damaged file is set aside, and an empty one takes its place. One that
 // cannot be written, or hangs when it is (writer.go), is still read.
-// One that cannot be read, or has a newer format, is left alone, and the store is empty meanwhile.
+// One that cannot be read, or hangs when it first is (preload.go), or has a newer format, is left alone, and the store is empty meanwhile.
 // One that loses its path is written there again (path.go). Its pages stay in memory (pin.go).
 // format.go has the layout, and verify.go the checks that a file must pass when it is opened.
 package runstore
@@ -51,6 +51,7 @@ type Store struct {
 	unwritable error       // why db is nil or read-only
 	ignored    bool        // the file is damaged, and has yet to be set aside
 	used       bool
+	preloader  preloader
 	writer     writer
 	inspector  writer // apart, since its speed says nothing of a write's
 }
@@ -194,6 +195,10 @@ func (s *Store) ignore(damage error) {
 func (s *Store) open() (found bool) {
 	s.Close()
 	s.displaced, s.lastID = nil, 0
+	if s.file == nil && !s.preloader.load(s.path) {
+		s.unwritable = panel.ErrUnread
+		return false
+	}
 	if !s.ignored {
 		s.unwritable = s.openFile(false)
 		if errors.Is(s.unwritable, fs.ErrPermission) || errors.Is(s.unwritable, syscall.EROFS) {

@@ -1,0 +1,42 @@
+package braid
+
+import "testing"
+
+func TestASitesOnlyRelayThatStartsOnAHungDiskStopsNothing(t *testing.T) {
+	for _, sites := range []string{"a", "ab", "abc"} {
+		eachKind(t, 3, func(s *stage, minSites int) {
+			cfg := elasticAt(sites, minSites)
+			pupils := s.trainAll(cfg)
+			mend := s.hangDisk(0, 0)
+			s.goOn(pupils...)
+			if len(sites) > 1 {
+				s.crash(pupils[1])
+				pupils[1] = s.train(1, 0, cfg)
+				s.keepCommitting(pupils...)
+			}
+			s.crash(pupils...)
+			pupils = s.trainAll(cfg)
+			mend()
+			s.goOn(pupils...)
+		})
+	}
+}
+
+func TestRelaysThatAllStartOnHungDisksAreWaitedFor(t *testing.T) {
+	for _, sites := range []string{"a", "ab"} {
+		eachKind(t, 2, func(s *stage, minSites int) {
+			cfg := elasticAt(sites, minSites)
+			old := s.trainAll(cfg)
+			plug := s.unplugAll(old...)
+			next := s.trainAll(cfg)
+			mend := inOrder([]func(){s.hangDisk(0, 0), s.hangDisk(1, 0)})
+			s.waits(next[0], "relay 0 of") // whichever it heard second
+			mend()
+			s.goOn(next...)
+			killAll(next)
+			mend = inOrder([]func(){s.hangDisk(0, 0), s.hangDisk(1, 0)})
+			s.commitsNothing(plug, old[0])
+			s.staysOut(old[0], mend, ErrReplaced)
+		})
+	}
+}

@@ -6,6 +6,11 @@
 
 **Cause.** The younger gives way before the older finds that no voter of its own is left.
 
-**Open.** Letting the younger go on would hide that the name has had two histories. Letting the older go on needs a view that nobody can safely choose. Both callers are told, and start from a checkpoint.
+**Fix.** If the two share a site, the younger gives the older three seconds to look at its relays. It does not give way to one of several members whose relays have all lost its run, since that can never change them.
+The older then ends with `ErrJobLost`, as it would have had there been no other. Its caller is told, and may join the younger.
 
-**Test.** `TestOfTwoFoundingsThatMeetAfterEveryDiskWasWipedOneGoesOn`.
+**Cost.** Beyond the promises' assumptions, a second founding may commit for three seconds more after the two have met.
+
+**Not taken.** Letting the older go on needs a view that nobody can safely choose.
+
+**Test.** `TestOfTwoFoundingsThatMeetAfterEveryDiskWasWipedOneGoesOn` and `TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled`.

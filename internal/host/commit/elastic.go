@@ -60,6 +60,8 @@ type Elastic struct {
 	reserve    uint64    // one more than the commits in the state that it kept when it was left out
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
+	met        uint64    // the last other founding that it has heard,
+	metAt      time.Time // and since when
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 

@@ -162,13 +162,31 @@ func (e *Elastic) meetFounding(n *notice) {
 	// One of two members can decide as soon as this host, having lost its own job, succeeds the other.
 	seat, ok := n.record.seatOf(e.cfg.Self.Site)
 	viable := n.established || (ok && len(n.record.seats) == 2 && n.standing.seat != 0 && seat.Hosts[0] != e.cfg.Self)
+	contested := p.claim.seated != 0 && n.record.sites()&e.record.sites() != 0
+	if e.met != n.record.job {
+		e.met, e.metAt = n.record.job, p.now
+	}
+	met := p.now.Sub(e.metAt)
 	switch {
 	case n.leaving || n.failure != healthy:
 	case e.delegate == nil && !p.leftOver(n): // its site has gone over to the other
 		e.failure = second
-	case viable && (n.age > p.age() || misled):
+	case n.age > p.age() || misled:
+		// It takes a while to find that disks are new.
+		if viable && !(contested && n.whole != nil && (met < askTime || n.stranded(n.whole))) {
+			e.failure = second
+		}
+	case contested && n.established && met >= keepTime && e.views.stranded(&e.views.present):
 		e.failure = second
 	}
+}
+
+// stranded reports whether a view has several members, and all of this site's relays have lost it. Then it cannot leave out
+// a site that has gone over to another founding, and for that one to give way would lose both.
+func (n *viewNews) stranded(view *panel.View) bool {
+	return len(view.Seats) > 1 && len(n.voters) > 0 && !slices.ContainsFunc(n.voters, func(live panel.Voter) bool {
+		return slices.ContainsFunc(view.Panels[0].Voters, func(listed panel.Voter) bool { return listed.Copy == live.Copy })
+	})
 }
 
 // found returns the first record, once every site has proposed the same one.

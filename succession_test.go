@@ -1,14 +1,12 @@
 package braid
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -264,16 +262,11 @@ func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
 			second := s.train(0, host, cfg)
 			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
 			plug()
-			s.until("one ends", func() bool { return errors.Is(cmp.Or(second.err(), sites[1].err()), ErrJobLost) }, second, sites[1])
-			if second.err() == nil && len(sites[1].past()) > before {
+			s.ends(sites[1], ErrJobLost)
+			if len(sites[1].past()) > before {
 				s.Errorf("the older has committed beside the one that goes on: %v", sites[1])
 			}
-			s.ends(second, ErrJobLost) // it gives way before the older finds that no disk is left
-			second.joined().Close()
-			given := elasticAt("ab", 1)
-			given.Spares = cfg.Spares
-			second.train(given, 0)
-			s.ends(sites[1], ErrJobLost)
+			s.keepCommitting(second)
 		})
 	}
 }
@@ -718,7 +711,6 @@ func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
 }
 
 func TestOfTwoFoundingsThatMeetAfterEveryDiskWasWipedOneGoesOn(t *testing.T) {
-	known.Issue(t, "both-foundings-are-lost", "job is lost")
 	perform(t, 2, 2, func(s *stage) {
 		sites := grown(s)
 		sites[0].kill()

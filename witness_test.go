@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -728,12 +727,26 @@ func TestDisksThatAreReplacedInTurnTellASoleMemberTheTruth(t *testing.T) {
 	}
 }
 
-func TestALaunchAfterAPowerLossBeginsBesideARelayThatIsLongDead(t *testing.T) {
-	known.Issue(t, "relaunch-after-a-power-loss-waits", "relay 0 of b")
+// The founders see what they would after a loss of power, beside a relay that is long dead. They are made to go on, by a file that lacks it.
+// The old run then sees what it would had there been no launch, and one relay died at each site. So it must go on too.
+func TestALaunchThatPassedOverASilentRelayWouldLeaveTwoRuns(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
-		s.stopRelays(1, 0)
-		killAll(s.trainAll(elasticAt("ab", 0)))
-		s.trainAll(elasticAt("ab", 0))
+		s.overlapping = true
+		cfg, wake := elasticAt("ab", 0), s.pauseRelay(1, 0)
+		old := s.trainAll(cfg)
+		plug, next := s.unplugAll(old...), s.launch(cfg)
+		s.waits(next[0], "relay 0 of b")
+		for _, p := range next {
+			p.list([]uint8{0, 1}, []uint8{1})
+		}
+		s.goOn(next...)
+		killAll(next)
+		s.stopRelays(0, 1)
+		s.stopRelays(1, 1)
+		s.emptyDisks(0, 0)
+		wake()
+		plug()
+		s.goOn(old...)
 	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The old run may be alive, and that relay only cut off. With it at one site and a bad disk at the other, the run would go on.
 
-**Open.** A move that takes a relay back could wait for three witnesses, and founders could then lack one. But a running job would then wait though each of its sites had a live relay.
-A launch has no state to lose, and taking the relay out of the cluster file ends its wait.
+**No fix is safe.** [The proof](../limits.md#beyond-any-fix) is with the other limits. A move that takes a relay back could wait for three witnesses, and founders could then lack one. That was built once, and a running job then waited though each of its sites had a live relay.
+A launch has no state to lose. Taking the relay out of the cluster file ends its wait, and so does another name.
 
-**Test.** `TestALaunchAfterAPowerLossBeginsBesideARelayThatIsLongDead`.
+**Test.** `TestALaunchAfterAPowerLossNamesARelayThatIsLongDead`. `TestALaunchThatPassedOverASilentRelayWouldLeaveTwoRuns` plays the proof.

@@ -40,3 +40,18 @@ func TestRelaysThatAllStartOnHungDisksAreWaitedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobOnOneSiteOutlivesHungDisksThatMendInTurn(t *testing.T) {
+	for first := range 2 {
+		eachKind(t, 1, func(s *stage, minSites int) {
+			s.setRelays(2)
+			p := s.trainAll(elasticAt("a", minSites))[0]
+			mends := []func(){s.hangDisk(0, 0), s.hangDisk(0, 1)}
+			s.waits(p, "can speak for the job")
+			mends[first]()
+			s.goOn(p)
+			mends[1-first]()
+			s.goOn(p)
+		})
+	}
+}

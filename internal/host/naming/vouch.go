@@ -27,6 +27,7 @@ type voucher struct {
 	stamp  panel.Stamp
 	lost   uint64   // the copy that it had when the job was last known to have its name, if it has lost that
 	copied []uint64 // see panel.Answer
+	unread bool     // likewise
 	added  bool     // see panel.Answer.Strangers
 }
 
@@ -41,7 +42,10 @@ func (k *Keeper) noteCopy(a *panel.Answer) {
 		}
 		v.wiped, v.last = k.number, 0
 	}
-	v.copied = a.Copied
+	if v.lost != 0 && v.lost == a.Voter.Copy { // it could not read that for a time
+		v.wiped = 0
+	}
+	v.copied, v.unread = a.Copied, a.Unread
 	v.copy, v.stamp, v.added = a.Voter.Copy, a.Stamp, len(a.Strangers(k.view)) > 0
 	if v.copy != 0 && !a.CatchingUp {
 		v.last = max(v.last, a.Number)
@@ -144,9 +148,10 @@ func (k *Keeper) doubtful() bool {
 	return k.sole() && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched()
 }
 
-// Lost reports whether it would stay so even if every relay of the cluster answered.
+// Lost reports whether it would stay so even if every relay of the cluster answered, and had read its file.
 func (k *Keeper) Lost() bool {
-	return k.standing < panel.Fenced && k.doubtful() && !k.cfg.Cluster.RelaysOutdated() && !k.vouchedBy(func(relay) bool { return true })
+	return k.standing < panel.Fenced && k.doubtful() && !k.cfg.Cluster.RelaysOutdated() && !k.vouchedBy(func(relay) bool { return true }) &&
+		!slices.ContainsFunc(k.cfg.witnesses(k.view), func(r relay) bool { return k.vouchers.of[r].unread })
 }
 
 // awaitWord is awaitRelays for some whose word may not count.

@@ -18,4 +18,7 @@ The first model let a host follow a move after it had learnt of a successor, and
 **Open.** If half of the sites' disks all fill between a change's promises and its acceptance, there is no relay to move to. The job names them, and waits until one is mended. A panel of voters that count in memory would close that,
 but founders could not read its successor after a restart. `TestDisksThatFillJustAfterTheSealsStopNoStep` is expected to fail.
 
+Two more ways were weighed. To count a vote that is only in memory, while its relay has not restarted, chooses two successors once two of three restart, which is how full disks are often mended: `register.pml` with `FULL_DISKS`.
+The view's delegates could instead agree, all of them, on a successor with the same seats. Each must first swear off whatever the panel has accepted. If one then dies, the rest cannot tell whether it learnt of that one or of theirs, and would wait for good where now they wait for a disk. That was not built.
+
 **Test.** `TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob`, `TestDisksThatFillWhileALateSiteReplaysStopNoStep`, `TestLateAmidRelayFaultSeeds`, and `compose.pml` with `ELASTIC`, which fails with `ANY_ORDER`.

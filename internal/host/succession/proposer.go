@@ -55,6 +55,7 @@ type attempt struct {
 	ballot    panel.Ballot
 	eligible  answers      // those that answered every earlier phase in one life
 	answered  answers      // of those, in this phase
+	removed   answers      // those that had left the cluster before the promises were confirmed
 	latest    panel.Ballot // the highest in which a voter had accepted anything
 	successor panel.View   // what that was, and then what this ballot proposes
 }

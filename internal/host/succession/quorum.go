@@ -22,11 +22,13 @@ func (as answers) without(v panel.Voter) answers {
 }
 
 // enough reports whether some answers are a quorum for this proposer. A voter that has left the cluster has stopped, and so counts as an empty disk's answer does.
+// Like that, it counts only if it did for the promises: until it stopped, it may have voted in a later ballot.
 func (p *Proposer) enough(as answers) bool {
-	for _, v := range as.missing(p.view.Panels) {
-		if p.Removed(v) {
-			as = append(slices.Clip(as), panel.Voter{Site: v.Site, Relay: v.Relay})
-		}
+	if p.phase == preparing {
+		p.removed = slices.DeleteFunc(as.missing(p.view.Panels), func(v panel.Voter) bool { return !p.Removed(v) })
+	}
+	for _, v := range p.removed {
+		as = append(slices.Clip(as), panel.Voter{Site: v.Site, Relay: v.Relay})
 	}
 	return as.quorum(p.renewal.panelsOf(p.view))
 }

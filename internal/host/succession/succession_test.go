@@ -237,3 +237,23 @@ func TestNoMoveEscapesAFence(t *testing.T) {
 		}
 	}
 }
+
+// The first proposer is paused with one acceptance on its way. That voter's disk is put back, the second chooses, and the other voter is removed.
+func TestAVoterThatIsRemovedAmidABallotDoesNotCompleteIt(t *testing.T) {
+	c := newCourt(1, 2)
+	first, second, backup := c.proposer(), c.proposer(), *c.disks[1]
+	c.pass(time.Second, func() { first.Pursue(c.now, c.view, 0) })
+	c.silent = mesh.SetOf(0)
+	c.pass(10*time.Millisecond, func() { c.propose(first, 1) })
+	late := c.mail
+	c.mail, c.silent = nil, 0
+	c.restart(1, backup)
+	c.pass(5*time.Second, func() { c.propose(second, 2) })
+	first.Removed = func(v panel.Voter) bool { return v.Site == 0 }
+	c.mail, c.silent = late, mesh.SetOf(0)
+	c.pass(time.Second, func() {})
+	_, once := second.Chosen()
+	if _, twice := first.Chosen(); twice || !once {
+		t.Errorf("the first has a successor: %v; the second: %v", twice, once)
+	}
+}

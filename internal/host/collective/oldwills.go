@@ -14,7 +14,7 @@ const archiveEvery = 2 * time.Second
 
 // archiveSearch is how far a job has got with that.
 type archiveSearch struct {
-	step *Step // that was open when it last looked
+	step uint64 // one more than the one that was open when it last looked
 	due  time.Time
 	turn int
 }
@@ -24,9 +24,12 @@ func (j *Job) searchArchives(now time.Time) {
 	if now.Before(s.due) {
 		return
 	}
-	site, stays := t.Self().Site, j.step != nil && j.step == s.step
-	s.step, s.due = j.step, now.Add(archiveEvery)
-	if !stays || len(t.Access.Table[site].Wills) == 0 {
+	site, was := t.Self().Site, s.step
+	s.step, s.due = 0, now.Add(archiveEvery)
+	if j.step != nil {
+		s.step = j.step.number + 1
+	}
+	if s.step == 0 || s.step != was || len(t.Access.Table[site].Wills) == 0 {
 		return
 	}
 	s.turn++

@@ -60,6 +60,8 @@ type Elastic struct {
 	reserve    uint64    // one more than the commits in the state that it kept when it was left out
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
+	met        uint64    // the last other founding that it has heard,
+	metAt      time.Time // and since when
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
@@ -621,7 +623,7 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
 	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve(),
-		toldSecret: e.cfg.secretFor(&e.views.viewNews)}
+		postscript: e.cfg.postscriptTo(&e.views.viewNews)}
 }
 
 // tellDelegate sends a plain host's state to its delegate.

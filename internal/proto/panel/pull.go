@@ -51,6 +51,7 @@ type Pull struct {
 	Records  []Record   `most:"64"`
 	CaughtUp bool       // its sender has had all that its own site knows
 	Pulled   mesh.SiteSet
+	Copies   []uint64 `since:"3" most:"64"` // its sender's, of each of the records
 }
 
 // Finished is all that is left of a run.
@@ -133,11 +134,14 @@ func (d *Desk) pull(now time.Time, site mesh.Site, peers Peers) {
 	c := d.catching[site]
 	// In a cluster of three, founders trust a relay only once it has pulled from both others.
 	enough := c.done && c.tries == 0 && (!d.caughtUp || len(d.sources()) > 1)
-	if enough || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
+	if (enough && (!d.caughtUp || len(d.unmet) == 0)) || c.merging || (c.tries > 0 && now.Sub(c.asked) < pullAgain<<max(c.tries-quickTries, 0)) {
 		return
 	}
 	c.vacant = !peers.Listed(site)
 	untried := d.untried(now, site, peers)
+	if enough {
+		untried = d.unmetAmong(site, untried)
+	}
 	if c.tries == 0 || c.tries == pullTries || !slices.Contains(untried, c.request.To.Relay) {
 		c.tries = 0
 		if len(untried) == 0 {
@@ -239,7 +243,7 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 		return
 	}
 	c.sources, c.tries, c.ends = append(c.sources, p.From.Relay), 0, c.first.Ends
-	c.done = c.first.CaughtUp || len(c.sources) >= mostSources
+	c.done = c.done || c.first.CaughtUp || len(c.sources) >= mostSources
 	var gained mesh.SiteSet
 	if site == d.self.Site {
 		gained = c.first.Pulled
@@ -254,6 +258,13 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 			}
 		}})
 	}
+	if slices.Contains(d.unmet, p.From) {
+		d.add(&chore{vital: true, run: func(a *Acceptor, x index) {
+			if a.self.Life == p.Life {
+				x.meet(p.From)
+			}
+		}})
+	}
 	d.pull(now, site, peers)
 }
 
@@ -262,7 +273,8 @@ func pageOf(x index, request Pull) Pull {
 	p := Pull{From: request.To, To: request.From, Life: request.Life, After: request.After, IsPage: true, Pulled: x.pulled(), Ends: x.ends()}
 	records, runs, last := page{room: pageBytes}, 0, request.After
 	for key, value := range x.tx.Scan(keyRun, request.After.key()) {
-		r := x.decode(runOf(key), value).Record
+		e := x.decode(runOf(key), value)
+		r := e.Record
 		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
 		full := runs == pageRuns || (runs > 0 && len(value) > records.room)
 		if full || (!r.Standing.Finished() && !records.add(r)) {
@@ -271,6 +283,8 @@ func pageOf(x index, request Pull) Pull {
 		}
 		if r.Standing.Finished() {
 			p.Finished = append(p.Finished, Finished{r.Run, r.Elastic, r.Standing == Ended})
+		} else {
+			p.Copies = append(p.Copies, e.copy)
 		}
 		runs, last = runs+1, r.Run
 	}
@@ -290,8 +304,11 @@ func (a *Acceptor) merge(x index, p Pull) (merged []entry) {
 			theirs[len(theirs)-1].Standing = Ended
 		}
 	}
-	for _, other := range theirs {
+	for i, other := range theirs {
 		e := x.get(other.Run)
+		if i < len(p.Copies) {
+			e.copied = mesh.Merge(e.copied, p.Copies[i:i+1], mostCopied)
+		}
 		r := e.Record
 		if r.Standing == Unknown {
 			r.Name, r.Elastic = other.Name, other.Elastic

@@ -525,7 +525,15 @@ func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T
 }
 
 func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
+	restartMostFirstHosts(t, func(*stage, mesh.Site) {})
+}
+
+func TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites(t *testing.T) {
 	known.Issue(t, "most-first-hosts-restart", "job is lost")
+	restartMostFirstHosts(t, func(s *stage, site mesh.Site) { s.stopRelays(site)() })
+}
+
+func restartMostFirstHosts(t *testing.T, also func(*stage, mesh.Site)) {
 	perform(t, 3, 1, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
 		steps := s.beginAll(jobs, groups)
@@ -534,6 +542,7 @@ func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
 		s.split(2)
 		for site := range mesh.Site(2) {
 			s.actors[site].kill()
+			also(s, site)
 			s.train(site, 0, JobConfig{})
 		}
 		s.split()

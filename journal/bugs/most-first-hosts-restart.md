@@ -1,11 +1,22 @@
-# A job is lost if most first hosts restart while all the rest have voted
+# A job was lost if most first hosts restarted while all the rest had voted
 
-**Showed.** The survivors get `ErrJobLost`, though they hold the state.
+**Showed.** The survivors got `ErrJobLost`, though they held the state.
 
 **Found by** reading the limits.
 
-**Cause.** Steps write nothing, so only those that restarted knew whether the step had committed. For the same reason an elastic job with `MinSites` of 1 is lost with its sole member's first host.
+**Cause.** Only those that restarted knew whether anyone had been told of a commit.
 
-**Open.** Each acceptance could be synced at the site's relays before it is announced. Steps would then wait for a disk. That has not been tried.
+**Fix.** A first host that finds a commit chosen acts on it only once a voter of its site has a note of the count (`commit/notes.go`). Survivors seal the notes at every voter of the missing sites, and read them.
+One note of the commit settles the step as committed. None, in the lives that the panel lists, shows that nobody was told and that nobody can be, so the step is abandoned. Either goes through the panel's decree.
 
-**Test.** `TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts`, which is expected to fail.
+**Cost.** One more round trip to the site's relays in each commit, with no disk. A field in the question, the answer and the view. If every voter restarts between the votes and the commit while a host is down,
+a fixed job's commit waits for that host's `Patience`, and then goes into a new view.
+
+**Tried.** Syncing the note, on paper: one old disk would then say that a committed step had not, and a full disk must not stop steps. Having each first host leave an empty note as a view begins, to tell it from one of the last release:
+four of some thousands of drawn runs lost the job, since that host died first. The view now says which release its first hosts have.
+The first form also hung a fixed job whose relays and one host had restarted, as its panel could not move to take the note.
+
+**Open.** If a voter of those sites restarts or dies along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
+
+**Test.** `TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts`, `commit/notes_test.go` and `TestASurvivorThatHasVotedLearnsTheOutcomeFromTheRelays`. The judges of `TestRandomFaults` and of the simulator
+excuse such a loss only if a relay has failed. `TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites` is expected to fail.

@@ -101,6 +101,14 @@ func (e *Engine) answered(now time.Time, answer panel.Answer) {
 		j.now = now
 		j.ledger.Answered(now, answer)
 		j.settle(now)
+		return
+	}
+	for _, old := range slices.Backward(e.closed) { // it may still help to end a step, and a commit needs a note
+		if old.id == answer.Name && old.elastic == nil && answer.Note.View != 0 {
+			old.now = now
+			old.ledger.Answered(now, answer)
+			return
+		}
 	}
 }
 

@@ -100,7 +100,7 @@ func (d *delegate) work() bool {
 func (d *delegate) decide(a *assembly) bool {
 	e, g := d.host, d.agenda(a)
 	if !e.views.sealed {
-		if ruling, chosen := d.agree(a, &g); chosen {
+		if ruling, chosen := d.agree(a, &g); chosen && (!ruling.commits() || e.views.noteCommit(a.now, e.Commits()+1)) {
 			e.adopt(e.record.ruled(ruling))
 			return true
 		}
@@ -349,7 +349,7 @@ func (d *delegate) suspect() Fault {
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}
 }
 
-// hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step, and no site knows of a later round.
+// hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step even by the relays' notes, and no site knows of a later round.
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
@@ -357,6 +357,9 @@ func (d *delegate) hopeless(a *assembly) bool {
 		return true
 	}
 	if !a.mostHaveGone() || a.audible&a.where(func(m attendee) bool { return !m.hasVoted }) != 0 {
+		return false
+	}
+	if a.audible != 0 && (!a.audible.Has(a.self) || d.readNotes(a) != unreadable) { // a member that is left will say
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }

@@ -183,7 +183,7 @@ func (d *delegate) found() bool {
 		d.seekOwnJob(first.exists())
 		return false
 	}
-	run, whole, done := d.founding.Advance(e.post.now, first.draft(), words)
+	run, whole, done := d.founding.Advance(e.post.now, e.cfg.marked(first.draft()), words)
 	d.site.word, d.awaited = d.founding.Word(), e.cfg.faultOf(d.founding.Wait())
 	d.lastAwaited = d.awaited.or(d.lastAwaited)
 	if d.founding.Replaced() {

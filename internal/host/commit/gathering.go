@@ -102,7 +102,7 @@ func (g *gathering) draft(v view, l ledger) panel.View {
 	for i, e := range v.entries {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: g.cfg.Hosts[i][0], ID: e.process}, Roster: mix(e.delegate, e.roster)})
 	}
-	return draft
+	return g.cfg.marked(draft)
 }
 
 func (g *gathering) suspect() Fault {

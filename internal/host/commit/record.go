@@ -101,6 +101,8 @@ type ruling struct {
 	again   bool         // or else the step stays open, and is run again
 }
 
+func (v ruling) commits() bool { return !v.again && !v.fault.exists() }
+
 // ruled returns the next record, in which the open step has ended, or is to be run again.
 func (r record) ruled(v ruling) record {
 	if v.again {

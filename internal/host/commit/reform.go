@@ -52,6 +52,8 @@ func (r *reformer) wish(past *memory) wish {
 	case m.leaving && m.round.openedAt.IsZero():
 	case m.inView() && m.round.lacksMajority(), past.inView() && past.sealed && m.quorumLost(m.gone(past.view)):
 		return change
+	case m.inView() && m.views.noteStalled(m.now, m.ledger.commits) && slices.Contains([]Cause{Restarted, Silent}, m.round.complaint().Cause):
+		return change
 	case m.hasJoined && (!m.inView() || !m.round.brokenAt.IsZero()):
 		return prepare
 	}
@@ -107,11 +109,13 @@ func (r *reformer) settle(past *memory) (l ledger, ok bool) {
 	if gone != 0 {
 		f = m.round.restartOf(gone)
 	}
-	switch s.settle(len(m.remotes)) {
+	switch s.settle(len(m.remotes), func() testimony { return r.readNotes(past) }) {
 	case unknown:
 		return l, false
 	case abandoned:
 		return l.abandoned(f), m.quorumLost(gone) || (!awaited && m.round.heardOut())
+	case noted:
+		return l.committed().abandoned(f), true
 	case decided:
 		l = l.decided(s.latest.value)
 	case undecided:
@@ -122,10 +126,20 @@ func (r *reformer) settle(past *memory) (l ledger, ok bool) {
 	return l, true
 }
 
+// readNotes asks the voters of the sites whose delegates have not sealed, if the step cannot end without that.
+func (r *reformer) readNotes(past *memory) testimony {
+	m := r.host
+	if !m.quorumLost(m.gone(past.view)) || !past.sameView(&m.views.viewNews) {
+		return unread
+	}
+	s, _ := r.seals(past)
+	return m.views.readNotes(m.now, m.sites&^s.delegates, past.ledger.commits)
+}
+
 // seals gathers those of a view, and reports whether a delegate that can be heard has yet to give one.
 func (r *reformer) seals(past *memory) (s seals[Fault], awaited bool) {
 	m := r.host
-	for _, p := range m.remotes {
+	for i, p := range m.remotes {
 		var site report
 		joined := m.hasJoined
 		if p == nil {
@@ -137,9 +151,9 @@ func (r *reformer) seals(past *memory) (s seals[Fault], awaited bool) {
 		case !site.sameView(&past.viewNews) || !site.sealed || site.ledger.next != past.ledger.next:
 			awaited = awaited || (p != nil && p.state != nil && joined && !p.failed && !m.quiet(p))
 		case joined:
-			s.add(&site.acceptor, site.voted)
+			s.add(m.cfg.Hosts[i][0].Site, &site.acceptor, site.voted)
 		default:
-			s.add(nil, site.voted)
+			s.add(m.cfg.Hosts[i][0].Site, nil, site.voted)
 		}
 	}
 	return s, awaited
@@ -180,7 +194,7 @@ func (r *reformer) required() uint64 {
 }
 
 // spentAt returns one more than the current step if the view has lost its quorum and
-// no host of this site can settle that step, and otherwise zero.
+// neither a host of this site nor the relays' notes can settle that step, and otherwise zero.
 func (r *reformer) spentAt() uint64 {
 	m := r.host
 	k := m.pooled(m.neighbours)
@@ -198,6 +212,9 @@ func (r *reformer) spentAt() uint64 {
 		if s := p.state; s == nil || (s.inView() && (s.ledger.next != k.ledger.next || !s.voted)) {
 			return 0
 		}
+	}
+	if r.readNotes(&k) != unreadable {
+		return 0
 	}
 	return k.ledger.next + 1
 }

@@ -24,17 +24,30 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 	}
 	if d.site.sealed { // as it was when the agenda was drawn up
 		v.propose(a.now, func() (panel.View, bool) {
-			r, ok := g.successor(a)
+			r, ok := g.successor(a, func() testimony { return d.readNotes(a) })
 			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
 				return panel.View{}, false
 			}
-			return v.successor(r.draft(), func(site mesh.Site) *viewNews {
+			return v.successor(e.cfg.marked(r.draft()), func(site mesh.Site) *viewNews {
 				seat, _ := r.seatOf(site)
 				return e.newsFrom(seat.Hosts[0])
 			})
 		})
 	}
 	return v.proposer.Chosen()
+}
+
+// readNotes asks the voters of the members that have not sealed, if the step cannot end without that.
+func (d *delegate) readNotes(a *assembly) testimony {
+	if !a.outnumbered() {
+		return unread
+	}
+	unsealed := a.where(func(m attendee) bool { return !m.sealed })
+	said := d.host.views.readNotes(a.now, unsealed&^a.audible, d.host.Commits())
+	if unsealed&a.audible != 0 {
+		return min(said, unread)
+	}
+	return said
 }
 
 func (d *delegate) memberNews(a *assembly) func(mesh.Site) *viewNews {
@@ -74,26 +87,30 @@ func (g *agenda) wish(a *assembly) wish {
 }
 
 // successor returns the next view's first record, once the seals allow.
-func (g *agenda) successor(a *assembly) (record, bool) {
+func (g *agenda) successor(a *assembly, notes func() testimony) (record, bool) {
 	var s seals[ruling]
 	for _, m := range a.members {
 		if m.sealed {
-			s.add(&m.acceptor, m.hasVoted)
+			s.add(m.seat.Site(), &m.acceptor, m.hasVoted)
 		}
 	}
 	r := *a.record
 	if g.unripe && !g.reseats() {
 		return r, false
 	}
-	switch s.settle(len(a.members)) {
+	switch settled := s.settle(len(a.members), notes); settled {
 	case unknown:
 		return r, false
-	case abandoned:
+	case abandoned, noted:
 		if !a.outnumbered() || !(g.reseats() || g.due()) { // those may keep their seats while a survivor is mended
 			return r, false
 		}
+		f := Fault{a.gone.Sites()[0], TooFew, "most of the members have restarted"}
+		if settled == noted {
+			return r.ruled(ruling{kept: r.kept}).abandoned(f).reseated(g.leave&a.resigned(), nil), true
+		}
 		r.kept = g.kept
-		return r.abandoned(Fault{a.gone.Sites()[0], TooFew, "most of the members have restarted"}).reseated(g.leave, g.enter), true
+		return r.abandoned(f).reseated(g.leave, g.enter), true
 	case decided:
 		r = r.ruled(s.latest.value)
 	case undecided:

@@ -11,6 +11,7 @@ import (
 // relays is a Cluster with two at each site, which answer at once.
 type relays struct {
 	rand    *rand.Rand
+	failed  bool       // some relay has stopped or restarted
 	ignored panel.Verb // none answers it
 	at      [mesh.MaxSites][2]relay
 }
@@ -18,6 +19,7 @@ type relays struct {
 type relay struct {
 	*panel.Acceptor // nil while it is down
 	disk            panel.Memory
+	notes           map[panel.RunID]panel.Note
 }
 
 func newRelays(seed uint64) *relays {
@@ -26,14 +28,16 @@ func newRelays(seed uint64) *relays {
 		r.start(site, 0)
 		r.start(site, 1)
 	}
+	r.failed = false
 	return r
 }
 
 func (r *relays) start(site mesh.Site, id uint8) {
 	r.at[site][id].Acceptor = panel.NewAcceptor(site, id, &r.at[site][id].disk, r.rand)
+	r.at[site][id].notes, r.failed = map[panel.RunID]panel.Note{}, true
 }
 
-func (r *relays) stop(site mesh.Site, id uint8) { r.at[site][id].Acceptor = nil }
+func (r *relays) stop(site mesh.Site, id uint8) { r.at[site][id].Acceptor, r.failed = nil, true }
 
 func (r *relays) wipe(site mesh.Site, id uint8) {
 	r.at[site][id].disk = panel.Memory{}
@@ -43,7 +47,10 @@ func (r *relays) wipe(site mesh.Site, id uint8) {
 func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answer) {
 	for id, relay := range r.at[site] {
 		if relay.Acceptor != nil && q.Verb != r.ignored && q.IsFor(uint8(id)) {
-			answers = append(answers, relay.Answer(q))
+			a := relay.Answer(q)
+			a.Note = relay.notes[q.Run]
+			a.Note.Merge(q.Note)
+			answers, relay.notes[q.Run] = append(answers, a), a.Note
 		}
 	}
 	return answers

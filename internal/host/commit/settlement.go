@@ -1,17 +1,19 @@
 package commit
 
+import "github.com/braid-net/braid/internal/proto/mesh"
+
 // seals sums up what the sealed hosts of a view say of the highest step that any of them has yet to see decided.
 type seals[V any] struct {
-	delegates int
+	delegates mesh.SiteSet
 	latest    acceptor[V] // of the highest ballot that those have accepted
 	unvoted   bool        // some host has not voted, and now never will
 }
 
 // add takes in one site's seal. Its acceptor is nil if its delegate has gone, and only other hosts have sealed.
-func (s *seals[V]) add(a *acceptor[V], voted bool) {
+func (s *seals[V]) add(site mesh.Site, a *acceptor[V], voted bool) {
 	s.unvoted = s.unvoted || !voted
 	if a != nil {
-		s.delegates++
+		s.delegates = s.delegates.With(site)
 		if a.accepted > s.latest.accepted {
 			s.latest = *a
 		}
@@ -30,11 +32,13 @@ const (
 	undecided
 	// abandoned: it cannot commit. But a majority may have aborted any number of steps, so numbers jump to the next era.
 	abandoned
+	// noted: it has committed, as a relay's note says. The next is abandoned.
+	noted
 )
 
-// settle does so for a view of so many delegates. Half of them meet every majority.
-func (s *seals[V]) settle(delegates int) settlement {
-	switch half := 2*s.delegates >= delegates; {
+// settle does so for a view of so many delegates. Half of them meet every majority. notes reads those of all the rest.
+func (s *seals[V]) settle(delegates int, notes func() testimony) settlement {
+	switch half := 2*s.delegates.Len() >= delegates; {
 	case half && s.latest.accepted != 0:
 		return decided
 	case half:
@@ -42,5 +46,5 @@ func (s *seals[V]) settle(delegates int) settlement {
 	case s.unvoted:
 		return abandoned
 	}
-	return unknown
+	return [...]settlement{noneNoted: abandoned, oneNoted: noted}[notes()]
 }

@@ -74,6 +74,7 @@ type views struct {
 	keeper   *naming.Keeper
 	proposer *succession.Proposer
 	mover    *succession.Mover
+	notes    notes
 	fencedAt time.Time
 }
 
@@ -88,6 +89,7 @@ const (
 	asKeeper
 	asProposer
 	asMover
+	asNoter
 )
 
 // enter takes up a view, with no seal.
@@ -103,6 +105,8 @@ func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
 			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
 	}
 	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced}
+	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},
+		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.naming(asNoter).Asker, Number: view.Number}}
 	v.proposer.Rest()
 	v.mover.Rest()
 }
@@ -139,6 +143,9 @@ func (v *views) require(moved panel.View) {
 func (v *views) answered(now time.Time, a *panel.Answer) bool {
 	if v.keeper == nil {
 		return false
+	}
+	if a.Asker == v.notes.ticket.Asker {
+		return v.notes.answered(a)
 	}
 	v.proposer.Answered(now, a)
 	v.mover.Answered(a)
@@ -277,7 +284,7 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 	if v.keeper == nil {
 		return limit
 	}
-	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline()} {
+	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline(), v.notes.write.due, v.notes.read.due} {
 		if t.After(now) && t.Before(limit) {
 			limit = t
 		}

@@ -38,10 +38,10 @@ func TestWhatSealsSettle(t *testing.T) {
 		{1, nil, false, unknown, ""},
 	} {
 		var s seals[string]
-		for _, a := range c.sealed {
-			s.add(a, c.voted)
+		for site, a := range c.sealed {
+			s.add(mesh.Site(site), a, c.voted)
 		}
-		if got := s.settle(c.delegates); got != c.want || s.latest.value != c.value {
+		if got := s.settle(c.delegates, func() testimony { return unreadable }); got != c.want || s.latest.value != c.value {
 			t.Errorf("%+v: got %d, %q", c, got, s.latest.value)
 		}
 	}

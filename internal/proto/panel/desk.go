@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -62,9 +63,10 @@ type summary struct {
 	standing Standing
 	stamp    Stamp
 	checks   uint32
+	note     Note
 }
 
-func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0} }
+func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0, Note{}} }
 
 // chore is one piece of work for the disk.
 type chore struct {
@@ -89,7 +91,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 			d.remember(q.Run, s)
 		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
-		answer.Voter.Copy = s.copy
+		answer.Voter.Copy, answer.Note = s.copy, d.note(q)
 		reply(now, d.signed(now, answer))
 		if !s.stamp.After(q.Stamp) {
 			return
@@ -99,7 +101,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 	var s summary
 	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.get(q.Run).summary() }, done: func(now time.Time) {
 		d.remember(q.Run, s)
-		answer.Checks = d.recent[0][q.Run].checks
+		answer.Checks, answer.Note = d.recent[0][q.Run].checks, d.note(q)
 		reply(now, d.signed(now, answer))
 	}})
 }
@@ -174,7 +176,7 @@ func (d *Desk) recall(id RunID) (s summary, known bool) {
 }
 
 func (d *Desk) remember(id RunID, s summary) {
-	s.checks = max(s.checks, d.recent[0][id].checks)
+	s.checks, s.note = max(s.checks, d.recent[0][id].checks), cmp.Or(d.recent[0][id].note, d.recent[1][id].note)
 	if len(d.recent[0]) >= remembered {
 		d.recent = [2]map[RunID]summary{{}, d.recent[0]}
 	}

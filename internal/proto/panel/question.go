@@ -59,6 +59,7 @@ type Question struct {
 	Stamp     Stamp     // the asker's, for Check
 	After     RunID     // for Look and Claim: only runs whose ids are higher
 	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
+	Note      Note      `since:"3"` // for Check: what the relay is to add to its own
 }
 
 // IsFor reports whether a relay is asked.
@@ -107,6 +108,7 @@ type Answer struct {
 
 	Sources []Address `since:"3" most:"8"` // with Claim: relays from which this life has pulled every run
 	Edition Edition   `since:"3"`          // of the relay's cluster file
+	Note    Note      `since:"3"`          // if the question had one
 }
 
 // These are the tags on Answer.Records and Answer.Sources.

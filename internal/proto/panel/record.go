@@ -63,6 +63,8 @@ type View struct {
 	State  []byte      // the hosts' own: relays never read it
 	// Revision is that of a cluster file which lists every seat and voter; zero if that is not known.
 	Revision uint32 `since:"3"`
+	// Noted means that no delegate acts on a commit before there is a Note of it.
+	Noted bool `since:"3"`
 }
 
 // Stamp orders all that is stored of one run: by view, then by move, and then by the older panel's dropping.

@@ -1,0 +1,168 @@
+package commit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A delegate that finds a commit chosen tells nobody, not even its caller, until a voter of its site has made a note of that.
+// One that hears of a commit need not: whoever found it has. So if most delegates restart, their voters can still say whether
+// anyone has been told. The survivors seal those notes as they read them, since a delegate that has been replaced may yet wake.
+// An abort needs no note: a step that has none is abandoned.
+
+// notes is one delegate's writing and reading of them, in one view.
+type notes struct {
+	ask    func(mesh.Site, panel.Question)
+	ticket panel.Ticket
+	view   uint64
+	heard  map[panel.Voter]panel.Note // by lifeOf
+
+	count                 uint64 // that it last wrote
+	write, read           repeater
+	writeSince, readSince time.Time
+}
+
+// repeater times a question that may be lost.
+type repeater struct{ due time.Time }
+
+func (r *repeater) isDue(now time.Time, interval time.Duration) bool {
+	due := !now.Before(r.due)
+	if due {
+		r.due = now.Add(interval)
+	}
+	return due
+}
+
+// lifeOf leaves out the disk, which has no part in a note.
+func lifeOf(v panel.Voter) panel.Voter {
+	v.Copy = 0
+	return v
+}
+
+func votersAt(sites mesh.SiteSet, panels ...panel.Panel) (voters []panel.Voter) {
+	for _, p := range panels {
+		for _, v := range p.Voters {
+			if sites.Has(v.Site) && !slices.Contains(voters, lifeOf(v)) {
+				voters = append(voters, lifeOf(v))
+			}
+		}
+	}
+	return voters
+}
+
+func (n *notes) send(voters []panel.Voter, note panel.Note) {
+	var relays [mesh.MaxSites][]uint8
+	for _, v := range voters {
+		relays[v.Site] = append(relays[v.Site], v.Relay)
+	}
+	for site, ids := range relays {
+		if ids != nil {
+			n.ask(mesh.Site(site), panel.Question{Ticket: n.ticket, Relays: ids, Stamp: panel.Stamp{View: math.MaxUint64}, Uncounted: true, Note: note})
+		}
+	}
+}
+
+// answered takes in a relay's answer, and reports whether it was news.
+func (n *notes) answered(a *panel.Answer) bool {
+	if a.Run != n.ticket.Run || a.Number != n.view {
+		return false
+	}
+	old, seen := n.heard[lifeOf(a.Voter)]
+	news := !seen || (a.Note.View == n.view && !old.Sealed && (a.Note.Sealed || a.Note.Count > old.Count))
+	if news {
+		n.heard[lifeOf(a.Voter)] = a.Note
+	}
+	return news
+}
+
+// has reports whether a voter's note is as high. A relay of the last release keeps none, and no reader will count on it.
+func (n *notes) has(v panel.Voter, count uint64) bool {
+	note, seen := n.heard[v]
+	return seen && (note.View == 0 || (note.View == n.view && note.Count >= count))
+}
+
+// marked returns a draft that says whether all its delegates leave notes. One of the last release does not.
+func (c *Config) marked(draft panel.View) panel.View {
+	const withNotes wire.Protocol = 3
+	draft.Noted = !slices.ContainsFunc(draft.Seats, func(s panel.Seat) bool {
+		return s.Delegate.Host != c.Self && c.protocolWith(s.Delegate.Host) < withNotes
+	})
+	return draft
+}
+
+// noteCommit reports whether this delegate may act on the commit that makes so many. A reader may know of only one of the two panels of a move.
+func (v *views) noteCommit(now time.Time, commits uint64) bool {
+	n, own := &v.notes, mesh.SetOf(v.site)
+	lacking := slices.ContainsFunc(v.present.Panels, func(p panel.Panel) bool {
+		voters := votersAt(own, p)
+		return len(voters) > 0 && !slices.ContainsFunc(voters, func(voter panel.Voter) bool { return n.has(voter, commits) })
+	})
+	if n.count != commits || !lacking {
+		n.count, n.write, n.writeSince = commits, repeater{}, now
+	}
+	if lacking && n.write.isDue(now, wideRepeat) {
+		n.send(votersAt(own, v.present.Panels...), panel.Note{View: n.view, Count: n.count})
+	}
+	return !lacking
+}
+
+// noteStalled reports whether a commit has long waited for its note. If the panel cannot move, only the next view can then hold it.
+func (v *views) noteStalled(now time.Time, commits uint64) bool {
+	return v.notes.count > commits && now.Sub(v.notes.writeSince) >= idleRepeat
+}
+
+// testimony is what notes say of a view's commits, beyond those that are known.
+type testimony uint8
+
+const (
+	unreadable testimony = iota // a voter has restarted or has long been silent, or some node keeps none
+	unread                      // as yet
+	noneNoted
+	oneNoted
+)
+
+// readNotes seals those of some sites, and returns what they say to a host that knows of so many commits.
+func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64) testimony {
+	n := &v.notes
+	voters := votersAt(sites, v.present.Panels...)
+	var awaited []panel.Voter
+	said := noneNoted
+	for _, voter := range voters {
+		switch note, seen := n.heard[voter]; {
+		case note.View == n.view && note.Count > commits:
+			return oneNoted
+		case note.View == n.view && note.Sealed:
+		case (seen && note.View != n.view) || n.hasRestarted(voter):
+			said = unreadable
+		default:
+			awaited = append(awaited, voter)
+		}
+	}
+	if now.Sub(n.read.due) >= awayTime || !v.cluster.Attached() { // it has not been asking
+		n.readSince = now
+	}
+	if len(awaited) > 0 && n.read.isDue(now, idleRepeat/2) {
+		n.send(awaited, panel.Note{View: n.view, Sealed: true})
+	}
+	switch {
+	case len(awaited) > 0 && now.Sub(n.readSince) < keepTime:
+		return unread
+	case len(awaited) > 0 || len(voters) == 0 || !v.present.Noted:
+		return unreadable
+	}
+	return said
+}
+
+func (n *notes) hasRestarted(v panel.Voter) bool {
+	for other := range n.heard {
+		if other.Site == v.Site && other.Relay == v.Relay && other.Life != v.Life {
+			return true
+		}
+	}
+	return false
+}

@@ -455,6 +455,7 @@ func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
 		step, _ := jobs[0].Begin(s.Context())
 		step.Seal() // it has voted, so the others may have committed
 		time.Sleep(time.Second)
+		s.stopRelays(1)() // which alone could have said so
 		for _, p := range []*pupil{s.train(1, 0, cfg), s.train(2, 0, cfg)} {
 			s.ends(p, ErrJobLost)
 		}

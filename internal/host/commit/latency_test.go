@@ -39,7 +39,7 @@ func (w *world) timeCommit(match func(site int) bool) time.Duration {
 // better: Seoul must hear that three others hold its vote, and the third nearest
 // is Virginia.
 func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
-	limit := roundTrips[5][1]*time.Millisecond + 3*lan
+	limit := roundTrips[5][1]*time.Millisecond + 4*lan
 	w := joined(t, 2, 2, 2, 2, 2, 2)
 	w.route = worldwide
 	check := func(last any, took time.Duration) {

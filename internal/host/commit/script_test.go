@@ -32,7 +32,7 @@ func TestCommitTakesTwoWideDelays(t *testing.T) {
 		for step := range uint64(3) {
 			w.openAll()
 			w.each(w.vote)
-			w.expect(step, 2*wan+3*lan, 0, 0) // one of those is to the relays and back
+			w.expect(step, 2*wan+4*lan, 0, 0) // two of those are to the relays and back
 		}
 		w.await("all to settle", wan+lan, (*node).Settled)
 	})
@@ -42,7 +42,7 @@ func TestAStepWhoseHostsBeginAndVoteAtOnceTakesThreeWideDelays(t *testing.T) {
 	eachLayout(t, 1, func(t *testing.T, w *world) {
 		for step := range uint64(3) {
 			w.each(w.vote)
-			w.expect(step, 3*wan+3*lan, 0, 0)
+			w.expect(step, 3*wan+4*lan, 0, 0)
 		}
 	})
 }
@@ -490,7 +490,7 @@ func TestMajorityRestartsBetweenSteps(t *testing.T) {
 	}
 }
 
-func TestMajorityForgetsAVotedStep(t *testing.T) {
+func TestMajorityAndItsRelaysForgetAVotedStep(t *testing.T) {
 	w := joined(t, 2, 2, 2)
 	w.openAll()
 	w.amnesia, w.route = true, isolating(2)
@@ -498,6 +498,7 @@ func TestMajorityForgetsAVotedStep(t *testing.T) {
 	w.pass(wan)
 	w.start(w.at(0, 0))
 	w.start(w.at(1, 0))
+	w.eachRelay(w.relays.start)
 	w.route = steady
 	w.await("the loss", patience, func(n *node) bool { return n.Err() == ErrLost && n.Settled() })
 	w.start(w.at(0, 1))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
@@ -118,6 +119,8 @@ func joined(t testing.TB, shape ...int) *world {
 	return w
 }
 
+func newest(mesh.Host) wire.Protocol { return wire.Newest }
+
 func siteAt(position int) mesh.Site { return mesh.Site(2*position + 1) }
 
 func steady(from, to *node) []time.Duration {
@@ -175,6 +178,7 @@ func (w *world) rejoin(n *node) {
 		Incarnation: w.rand.Uint64(), Generation: n.generation,
 		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), slices.Clone(msg)) },
 		Ask:  func(to mesh.Site, q panel.Question) { w.ask(n, to, q) }, Cluster: w.relays, Process: uint32(n.process),
+		Protocol: newest,
 	}, w.now)
 	w.each(w.noteSkip)
 	w.observe(n)
@@ -372,8 +376,8 @@ func (w *world) String() (s string) {
 
 // judge checks the outcomes that a node has newly learned against everyone's.
 func (w *world) judge(n *node) {
-	if n.Err() == ErrLost && !w.amnesia {
-		w.t.Fatalf("%v lost the job, though a majority has not forgotten:\n%s", n.host, w)
+	if n.Err() == ErrLost && !(w.amnesia && w.relays.failed) {
+		w.t.Fatalf("%v lost the job, though a majority or its relays have not forgotten:\n%s", n.host, w)
 	}
 	if !n.hasJoined {
 		return
@@ -389,6 +393,7 @@ func (w *world) judge(n *node) {
 	n.lastView = n.view.id
 	if !n.joined {
 		n.joined, n.judged = true, n.view.first
+		w.judgeSettlement(n)
 	} else if n.judged == n.Next() {
 		return
 	}
@@ -411,6 +416,16 @@ func (w *world) judge(n *node) {
 	}
 	if got, ok := n.LastCommit(); n.Commits() != commits || got != last || ok != (commits > 0) {
 		w.t.Fatalf("%v counts %d commits up to step %d, want %d up to %d", n.host, n.Commits(), got, commits, last)
+	}
+}
+
+// judgeSettlement judges a commit that a newcomer is the first to hear of, since it was decided with its view.
+func (w *world) judgeSettlement(n *node) {
+	step, ok := n.LastCommit()
+	for _, old := range w.nodes {
+		if ok && len(w.verdicts[step]) == 0 && old.Member != nil && old.hasJoined && old.views.run == n.views.run && old.ledger.next == step {
+			w.judgeOutcome(step, verdict{Outcome{Committed: true}, n, n.Member, old.view.id})
+		}
 	}
 }
 

@@ -155,27 +155,27 @@ func TestAnElasticJobIsLostOnceNoHostHasSomePart(t *testing.T) {
 }
 
 // The two that restart have committed a step, which the third has voted on and never heard the end of.
-func TestASurvivorThatHasVotedDoesNotGoOn(t *testing.T) {
+func TestASurvivorThatHasVotedLearnsTheOutcomeFromTheRelays(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	lost := 0
+	untold := 0
 	for after := time.Duration(0); after < 300*time.Millisecond; after += 20 * time.Millisecond {
 		s := begin(t, cluster(3, 1, 1))
 		j := s.trainElastic(3, 1000, time.Millisecond)
 		s.wait(after)
 		s.partition(mesh.SetOf(2), true)
 		s.wait(200 * time.Millisecond)
+		if survivor := j.trainers[s.hostAt[2][0]]; survivor.elastic.Applied() < uint64(len(survivor.past.commits)) {
+			untold++
+		}
 		for _, m := range slices.Concat(s.hostAt[:2]...) {
 			s.kill(m)
 			s.start(m)
 		}
 		s.partition(mesh.SetOf(2), false)
-		s.wait(time.Second)
-		s.commitsAmong(j, s.everySite())
-		s.end()
-		lost += j.tally.Lost
+		s.outlives(j)
 	}
-	if lost == 0 {
+	if untold == 0 {
 		t.Error("no step was cut after its votes")
 	}
 }

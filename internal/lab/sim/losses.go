@@ -103,7 +103,7 @@ func (j *job) mayBeLost() bool {
 	return j.outcomeIsUnknowable() || j.world.disksExplainLoss(j.panels, j.cfg, j.sites(), j.pace, j.someHostRestarted())
 }
 
-// outcomeIsUnknowable reports whether most first hosts have restarted and have yet to join again, and every other site had voted.
+// outcomeIsUnknowable reports whether most first hosts have restarted and have yet to join again, every other site had voted, and a relay has failed.
 func (j *job) outcomeIsUnknowable() bool {
 	restarted := 0
 	for _, hosts := range j.cfg.Hosts {
@@ -117,7 +117,7 @@ func (j *job) outcomeIsUnknowable() bool {
 			return false
 		}
 	}
-	return 2*restarted > len(j.cfg.Hosts)
+	return 2*restarted > len(j.cfg.Hosts) && j.world.mayHaveLostNotes(j.sites(), j.pace.steady())
 }
 
 // siteVoted reports whether all of a site's hosts have voted on its first host's open step.
@@ -164,10 +164,10 @@ func (j *elasticJob) keptState(p *past, site mesh.Site, group int) bool {
 	return (!ever || lost < p.proven[site]) && !j.abortedReplay.Has(site) && !j.forfeited(p, site)
 }
 
-// outcomeIsUnknowable reports whether most members have lost their first hosts, and all the rest had voted since the last commit.
+// outcomeIsUnknowable reports whether most members have lost their first hosts, all the rest had voted since the last commit, and a relay has failed.
 func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
 	survivors := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return !j.keptState(p, site, 0) })
-	return 2*len(survivors) < members.Len() && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
+	return 2*len(survivors) < members.Len() && j.world.mayHaveLostNotes(members, p.pace.steady()) && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
 		a := j.trainers[j.posts[site][0]].attempt
 		return a == nil || j.sealedAt(p, a.step.Number(), site, false) > j.world.now
 	})

@@ -90,6 +90,11 @@ func (w *world) mayHaveLostCopies(sites mesh.SiteSet, steady time.Duration) bool
 	return w.mostWeightOf(sites, steady, func(m *machine) bool { return m.spoiltSince(steady) }) > 0.5+slack
 }
 
+// mayHaveLostNotes reports whether some voter can have restarted or failed to answer.
+func (w *world) mayHaveLostNotes(sites mesh.SiteSet, steady time.Duration) bool {
+	return w.mostWeightOf(sites, steady, func(m *machine) bool { return w.ailing(m) || m.restartedSince(steady) }) > 0
+}
+
 func (m *machine) spoiltSince(t time.Duration) bool {
 	return m.vitals.spoilt > 0 && m.vitals.spoilt >= t
 }

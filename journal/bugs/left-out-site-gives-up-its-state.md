@@ -1,4 +1,4 @@
-# An elastic job is lost if its last two sites lose a host each, a second apart
+# An elastic job was lost if its last two sites lost a host each, a second apart
 
 **Showed.** Two sites of two hosts, with `MinSites` 2. One site's first host was killed, and 1.2 s later the other's second, with no commit between. All got `ErrJobLost`, though the two hosts that lived had held every part.
 
@@ -12,7 +12,16 @@
 
 **Tried,** on paper. Keeping the site's seat until it is mended, or until its hosts have shared their state, would tell some of its ranks *aborted* and others *excluded*. PyTorch's ranks would then wait for each other.
 
-**Open.** The job is still lost if the host that the last member loses is its first. Only members' first hosts propose views, and [moving a sealed panel](sealed-view-cannot-move.md) rests on that. With `MinSites` of 1, that host [may also have committed alone](most-first-hosts-restart.md).
-PyTorch's `Elastic` leaves no reserve, since [it cannot be mended](every-site-loses-a-rank.md).
+**The last member's first host.** The job was still lost with that, since only members' first hosts propose views, and [moving a sealed panel](sealed-view-cannot-move.md) rests on that.
+Now every site catches up from the reserves, its own included, and the first that is level founds a new run whose record follows the old one's (`revival.go`). Founding fences the old run and finds its last views.
+The site goes on only if none of those can have committed: it had too few seats, or [its relays have no note of one](most-first-hosts-restart.md). A last first host that withdraws gives up its seat with no view, where it used to end the job.
+A host that had caught up and asked for a seat keeps a reserve too.
 
-**Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn` and `TestReserveSeeds` in the simulator. `TestAnElasticJobOutlivesItsLastMembersFirstHost` is expected to fail.
+That costs two fields in the notice, and a second's wait so that two sites do not found at once. Where the job was lost, it now waits for some site's hosts, and for the relays that a launch needs.
+
+Letting a left-out site propose to the old panel was weighed and dropped. Moves do not wait for it, so it cannot know the panel, and asking every relay still forks with one empty disk and a process that was only paused.
+
+**Left.** If the last members were enough to commit, the job is still lost when their panel has moved in that view, a voter has restarted, or a part is only at a host of theirs that has voted.
+So it is if the founding site restarts a host between ending the old run and storing the new one.
+
+**Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn`, `TestAnElasticJobOutlivesItsLastMembersFirstHost` and `TestReserveSeeds` in the simulator, whose judge of losses now counts left-out first hosts too.

@@ -23,6 +23,7 @@ type catchUp struct {
 	groups  []uint32
 	state   batch             // nil until the members have kept one, which is that after
 	commits uint64            // so many
+	orphan  bool              // the job was, so the state may be this host's own reserve
 	sample  batch             // the results of the next, only to learn their size
 	offered bool              // it has all come, and the site's other hosts have been told
 	loaded  bool              // they have theirs too
@@ -99,7 +100,8 @@ func (c *catchUp) get(now time.Time, kind uint8, commits uint64, urgent bool) (b
 	j := c.elastic.job
 	for _, group := range c.groups {
 		name := c.elastic.nameAfter(commits, kind, group)
-		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) }, Urgent: urgent, Ended: j.Notify}))
+		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) },
+			Own: c.elastic.reserved(name), Urgent: urgent, Ended: j.Notify}))
 	}
 	return b
 }
@@ -156,7 +158,7 @@ func (c *catchUp) fetchState(now time.Time) {
 	e := c.elastic
 	e.ledger.Learn(now, e.leastState)
 	kept, ok := e.ledger.Kept()
-	if c.state != nil && !c.offered && (!ok || kept != c.commits) {
+	if c.state != nil && !c.offered && (!ok || kept != c.commits || (e.ledger.Orphaned() && !c.orphan)) {
 		// The members have dropped it. Were one of them dead, the download would never hear so from all.
 		c.cancel()
 		c.state, c.sample = nil, nil
@@ -166,6 +168,7 @@ func (c *catchUp) fetchState(now time.Time) {
 		if !ok || kept < e.leastState || slices.ContainsFunc(c.groups, unserved) {
 			return
 		}
+		c.orphan = e.ledger.Orphaned()
 		c.state, c.commits, c.asked = c.get(now, blobState, kept, e.overruns > 0), kept, kept // a state that gave way has come too late
 	}
 	switch done, failed := c.state.result(); {

@@ -8,11 +8,11 @@ import (
 
 // A host that is left out is asked for its state, which it then serves with no seat: see commit/reserve.go.
 
-// beginReserve is for a host that has just been excluded.
+// beginReserve is for a host that has just been excluded, as a member or when it was about to be one.
 func (e *Elastic) beginReserve(was membership) {
 	switch {
-	case !was.member:
-	case e.current && e.applied == e.ledger.Commits():
+	case !was.member && e.reserve != nil && e.reserve.commits == e.ledger.Commits():
+	case e.ledger.InReserve() && !e.Behind() && e.applied == e.ledger.Commits():
 		e.reserve = &archive{commits: e.applied, blobs: map[transfer.Name]*transfer.Blob{}}
 	default:
 		e.dropReserve()
@@ -26,6 +26,14 @@ func (e *Elastic) closeReserve(groups []uint32) {
 	} else {
 		e.reserve.closed = true
 	}
+}
+
+// reserved returns a blob of this host's reserve, if the job may have no other copy of it.
+func (e *Elastic) reserved(name transfer.Name) *transfer.Blob {
+	if e.reserve == nil || !e.ledger.Orphaned() {
+		return nil
+	}
+	return e.reserve.blobs[name]
 }
 
 func (e *Elastic) followReserve() {

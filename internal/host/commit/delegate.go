@@ -42,6 +42,7 @@ type delegate struct {
 
 	wounds   wounds                  // what it tells its hosts
 	reserves map[mesh.Host]time.Time // see noteReserve
+	revival  revival
 
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat
@@ -54,7 +55,7 @@ type delegate struct {
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	d.acceptor, d.proposer, d.voted, d.summingAt = acceptor[ruling]{}, proposer{}, false, time.Time{}
-	d.begun, d.checking = 0, false
+	d.begun, d.checking, d.revival = 0, false, revival{}
 	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
@@ -74,7 +75,9 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, later) {
 		return true
 	}
-	if v.fenced || e.failure != healthy {
+	reviving := e.standing.seat == 0 && ((d.revival.founding != nil && !d.revival.failed) || d.hearsOfRevival())
+	if (v.fenced && !reviving) || e.failure != healthy {
+		e.orphaned, d.site.orphaned = false, false
 		return false
 	}
 	v.required = v.stamp.Newest
@@ -89,7 +92,13 @@ func (d *delegate) work() bool {
 		d.considerTrial(a)
 	}
 	d.sumUpWounds(a)
-	if seated && (d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
+	if !seated {
+		if hopeful, revived := d.tendOrphan(a); hopeful {
+			d.hopelessAt = time.Time{}
+			return revived
+		}
+	}
+	if seated && (d.abdicates(a) || d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
 		return true
 	}
 	d.judgeLoss(a)
@@ -308,7 +317,7 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 }
 
 func (d *delegate) localSuspect() Fault {
-	if d.awaited.exists() && !d.host.Knows() {
+	if d.awaited.exists() && d.host.founding() != nil {
 		return d.awaited
 	}
 	s, h := d.straggler()
@@ -320,7 +329,7 @@ func (d *delegate) localSuspect() Fault {
 
 func (d *delegate) suspect() Fault {
 	e := d.host
-	if d.awaited.exists() && !e.Knows() {
+	if d.awaited.exists() && e.founding() != nil {
 		return d.awaited
 	}
 	if f := e.views.changeWait(&e.cfg.Config); f.exists() {
@@ -339,7 +348,7 @@ func (d *delegate) suspect() Fault {
 		}
 	}
 	for _, c := range e.post.remotes {
-		if !e.Knows() && c.latest.suspect.Cause == Silent { // another founder waits for relays
+		if (!e.Knows() || e.orphaned) && c.latest.suspect.Cause == Silent { // another founder waits for relays
 			return c.latest.suspect
 		}
 	}
@@ -390,6 +399,7 @@ func (d *delegate) gossip() (busy bool) {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
 		n.wounds, n.spoilt, n.trial = d.wounds, e.site.spoilt, e.trial.called
+		n.orphaned, n.abdicated = e.orphaned, d.revival.abdicated
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

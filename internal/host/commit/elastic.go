@@ -60,6 +60,7 @@ type Elastic struct {
 	reserve    uint64    // one more than the commits in the state that it kept when it was left out
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
+	orphaned   bool      // see revival.go
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
@@ -150,14 +151,25 @@ func (e *Elastic) Tick(now time.Time) {
 		busy = e.delegate.gossip()
 	}
 	e.deadline = e.views.deadline(now, now.Add(e.post.interval(busy)))
-	if d := e.delegate; d != nil && !e.Knows() && d.founding.Deadline().After(now) && d.founding.Deadline().Before(e.deadline) {
-		e.deadline = d.founding.Deadline()
+	if f := e.founding(); f != nil && f.Deadline().After(now) && f.Deadline().Before(e.deadline) {
+		e.deadline = f.Deadline()
 	}
+}
+
+// founding returns the one that this host is working on, or nil.
+func (e *Elastic) founding() *naming.Founding {
+	switch {
+	case e.delegate == nil:
+		return nil
+	case e.Knows():
+		return e.delegate.revival.founding
+	}
+	return e.delegate.founding
 }
 
 // Answered takes in a relay's answer.
 func (e *Elastic) Answered(now time.Time, a panel.Answer) {
-	founding := e.delegate != nil && !e.Knows() && e.delegate.founding.Answered(&a)
+	founding := e.founding() != nil && e.founding().Answered(&a)
 	if e.views.answered(now, &a) || founding {
 		e.Tick(now)
 	}
@@ -214,7 +226,12 @@ func (e *Elastic) FirstStep() uint64 {
 func (e *Elastic) Exclusions() int { return e.exclusions }
 
 // Kept returns the number of commits after which members are to keep the state, if they are.
-func (e *Elastic) Kept() (commits uint64, ok bool) { return e.record.kept - 1, e.record.kept != 0 }
+func (e *Elastic) Kept() (commits uint64, ok bool) {
+	if e.orphaned {
+		return e.Commits(), true
+	}
+	return e.record.kept - 1, e.record.kept != 0
+}
 
 // Next returns the first undecided step.
 func (e *Elastic) Next() uint64 { return e.record.steps.next }
@@ -345,7 +362,7 @@ func (e *Elastic) Settled() bool {
 	behind := func(c *contact) bool {
 		// One that cannot hear this host's new incarnation still needs telling, so any notice shows that it is there.
 		n, there := c.last, e.post.now.Sub(c.lastAt) < e.cfg.Patience
-		return n != nil && there && n.standing.seat != 0 && n.record.job == e.record.job && n.record.view < e.record.view
+		return n != nil && there && n.standing.seat != 0 && n.record.job == e.record.job && (n.record.view < e.record.view || (n.place != 0 && e.delegate != nil && e.delegate.revival.abdicated))
 	}
 	// A member may be about to seat this site, until it has heard that the site is leaving.
 	seating := func(c *contact) bool {
@@ -515,6 +532,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	e.hearWounds(n)
 	if n.record.round == e.record.round {
 		e.try(n.trial)
+		e.orphaned = n.orphaned
 	}
 	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round, n.spoilt})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
@@ -537,6 +555,9 @@ func (e *Elastic) hearSite(n siteNews) {
 		e.held = n.replayed.holds
 	}
 	if n.team != s.team || (s.late && n.spoilt) {
+		if s.ready || s.late {
+			e.reserve = max(e.reserve, s.holds)
+		}
 		*s = standing{}
 		e.exclusions++
 	}
@@ -555,7 +576,7 @@ func (e *Elastic) adopt(next record) {
 	default:
 		e.own, e.roots, e.site.watched, e.trial = stepState{}, 0, false, trial{}
 	}
-	e.record = next
+	e.record, e.orphaned = next, false
 	e.followMend(&next)
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {

@@ -45,11 +45,13 @@ func (d *delegate) sumUpWounds(a *assembly) {
 	e, w := d.host, &d.site.wounds
 	d.wounds = wounds{}
 	seat, seated := e.record.seatOf(a.self)
-	if !seated {
+	member := e.standing.seat != 0
+	if !member {
 		d.site.inReserve = d.inReserve()
+	}
+	if !seated {
 		return
 	}
-	member := e.standing.seat != 0
 	if !member || e.standing.health == resigned {
 		w.lacking = hostList{seat.Hosts[0]}
 	}
@@ -93,15 +95,24 @@ func (d *delegate) mendable(a *assembly) bool {
 	if (a.audible&^a.gone)&a.where(func(m attendee) bool { return d.mayHold(a, m, 0) }) == 0 {
 		return false
 	}
-	// Groups are dealt to each site's hosts in turn, until all come round together.
-	exits := a.record.exitsSinceCommit()
-	for group := 1; group < maxDealt; group++ {
-		if a.where(func(m attendee) bool { return group%len(m.seat.Hosts) != 0 }) == 0 &&
-			!slices.ContainsFunc(exits, func(x exit) bool { return group%len(x.hosts) != 0 }) {
+	reserves := a.record.reserveSites()
+	sites := slices.Clone(reserves)
+	for _, m := range a.members {
+		sites = append(sites, m.seat.Hosts)
+	}
+	return everyGroup(sites, func(group int) bool {
+		return a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0 ||
+			slices.ContainsFunc(reserves, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
+	})
+}
+
+// everyGroup reports whether something is true of all. They are dealt to each site's hosts in turn, until all come round together.
+func everyGroup(sites [][]mesh.Host, match func(group int) bool) bool {
+	for group := range maxDealt {
+		if group > 0 && !slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return group%len(hosts) != 0 }) {
 			break
 		}
-		if a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) == 0 &&
-			!slices.ContainsFunc(exits, func(x exit) bool { return d.mayKeep(x, group) }) {
+		if !match(group) {
 			return false
 		}
 	}
@@ -188,8 +199,14 @@ func (e *Elastic) followMend(next *record) {
 // hearWounds takes in the delegate's word. A host that has voted waits for the round's end, which may be a commit.
 func (e *Elastic) hearWounds(n *notice) {
 	e.outlived = n.wounds.outlived
-	if n.wounds.mending && n.record.round == e.record.round && e.standing.seat != 0 && e.standing.health == resigned && !e.own.voted {
-		e.own = stepState{}
-		e.exclude(e.record.steps, false)
+	mended := n.wounds.mending && e.standing.health == resigned && !e.own.voted
+	if n.record.round == e.record.round && e.standing.seat != 0 && (mended || n.abdicated || (n.orphaned && !e.inDoubt(e.own.voted))) {
+		e.giveUpSeat()
 	}
+}
+
+// giveUpSeat excludes this host, though the record has yet to.
+func (e *Elastic) giveUpSeat() {
+	e.own = stepState{}
+	e.exclude(e.record.steps, false)
 }

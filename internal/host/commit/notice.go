@@ -79,6 +79,8 @@ type news struct {
 	hasVoted bool // in this round, even if a host has restarted since
 
 	inReserve hostList `since:"3"` // to a delegate: see reserve.go
+	orphaned  bool     `since:"3"` // from a delegate: see revival.go
+	abdicated bool     `since:"3"` // likewise, to its hosts
 }
 
 // decodeNotice parses a notice. The result does not refer to b.

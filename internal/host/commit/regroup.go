@@ -156,8 +156,9 @@ func (e *Elastic) learn(run panel.RunID, whole panel.View) bool {
 func (e *Elastic) follow(n *notice) {
 	v := &e.views
 	switch {
-	case n.record.round <= e.record.round || (e.Knows() && n.run != v.run) || n.stamp.View < v.stamp.View:
-	case n.stamp.View == v.stamp.View:
+	case n.record.round <= e.record.round || (n.run == v.run && n.stamp.View < v.stamp.View):
+	case e.Knows() && n.run != v.run && (n.record.job != e.record.job || !Jumps(e.record.round, n.record.round)): // it is no revival
+	case n.sameView(&v.viewNews):
 		e.adopt(n.record)
 	case n.whole != nil:
 		v.enter(&e.cfg.Config, n.run, *n.whole)

@@ -16,38 +16,41 @@ func (e *Elastic) InReserve() bool { return e.standing.seat == 0 && e.reserve ==
 // DropReserve says that it does not.
 func (e *Elastic) DropReserve() { e.reserve = 0 }
 
-// Reserves returns the hosts of each site that may keep one, if this site is a member.
-func (e *Elastic) Reserves() (sites [][]mesh.Host) {
-	if !e.record.sites().Has(e.cfg.Self.Site) {
+// Reserves returns the hosts of each site that may keep one, if this site is a member or the job is orphaned.
+func (e *Elastic) Reserves() [][]mesh.Host {
+	if !e.record.sites().Has(e.cfg.Self.Site) && !e.orphaned {
 		return nil
 	}
-	for _, x := range e.record.exitsSinceCommit() {
-		sites = append(sites, x.hosts)
-	}
-	return sites
+	return e.record.reserveSites()
 }
 
-// exitsSinceCommit returns those of the sites that have no seat, and have missed no commit.
-func (r *record) exitsSinceCommit() (exits []exit) {
+// Orphaned reports whether only reserves have the state: see revival.go.
+func (e *Elastic) Orphaned() bool { return e.orphaned }
+
+// reserveSites returns the hosts of the sites that have no seat, and have missed no commit.
+func (r *record) reserveSites() (sites [][]mesh.Host) {
 	for _, x := range r.exits {
 		if x.commits == r.steps.commits && !r.sites().Has(x.site()) {
-			exits = append(exits, x)
+			sites = append(sites, x.hosts)
 		}
 	}
-	return exits
+	return sites
 }
 
 // inReserve returns the hosts of this site that may keep one.
 func (d *delegate) inReserve() (hosts hostList) {
 	e := d.host
-	if !slices.ContainsFunc(e.record.exitsSinceCommit(), func(x exit) bool { return x.site() == e.cfg.Self.Site }) {
-		return nil
-	}
+	seated := e.record.sites().Has(e.cfg.Self.Site)
+	lately := seated || slices.ContainsFunc(e.record.reserveSites(), func(hosts []mesh.Host) bool { return hosts[0].Site == e.cfg.Self.Site })
 	hosts = e.ownReserve()
 	for _, c := range d.hosts() {
 		n := c.last
-		keeps := n == nil || (!n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)))
-		if keeps && e.post.now.Sub(c.heard) < keepTime {
+		keeps := lately
+		if n != nil {
+			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || n.standing.holds == e.Commits()+1 || (lately && n.standing.seat != 0 && n.standing.health != resigned))
+		}
+		inDoubt := seated && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
+		if keeps && !inDoubt && e.post.now.Sub(c.heard) < keepTime {
 			hosts = append(hosts, c.host)
 		}
 	}
@@ -55,7 +58,7 @@ func (d *delegate) inReserve() (hosts hostList) {
 }
 
 func (e *Elastic) ownReserve() hostList {
-	if !e.InReserve() {
+	if !e.InReserve() || e.post.leaving {
 		return nil
 	}
 	return hostList{e.cfg.Self}
@@ -70,13 +73,16 @@ func (d *delegate) noteReserve(from mesh.Host, n *notice) {
 	}
 }
 
-// mayKeep reports whether a site that has been left out may have a group's state in reserve.
-func (d *delegate) mayKeep(x exit, group int) bool {
-	p, holder := d.host.post, x.hosts[group%len(x.hosts)]
+// mayKeep reports whether a site's hosts may have a group's state in reserve.
+func (d *delegate) mayKeep(hosts []mesh.Host, group int) bool {
+	p, holder := d.host.post, hosts[group%len(hosts)]
+	if holder.Site == p.cfg.Self.Site {
+		return slices.Contains(d.inReserve(), holder)
+	}
 	if p.now.Sub(d.reserves[holder]) < keepTime {
 		return true
 	}
-	c := cmp.Or(p.speaker(x.site()), p.remote(x.hosts[0]))
+	c := cmp.Or(p.speaker(holder.Site), p.remote(hosts[0]))
 	if c == nil || p.now.Sub(c.heard) >= keepTime {
 		return false
 	}
@@ -84,8 +90,9 @@ func (d *delegate) mayKeep(x exit, group int) bool {
 	case n != nil && n.failure != healthy:
 		return false
 	case n == nil || !n.record.exists(): // its first host has restarted, and has yet to speak for the rest
-		return holder != x.hosts[0]
+		return holder != hosts[0]
 	default:
-		return n.record.job == p.record.job && (n.record.sites().Has(x.site()) || slices.Contains(n.inReserve, holder))
+		unaware := (n.record.sites() &^ p.record.sites()).Has(holder.Site) && !(n.leaving && holder == c.host)
+		return n.record.job == p.record.job && (unaware || slices.Contains(n.inReserve, holder))
 	}
 }

@@ -26,6 +26,7 @@ type ending struct {
 	saved      map[relay][]uint64 // the copies of those whose fences are on their disks
 	holds      map[relay]hold
 	done       bool
+	fenced     bool // and not because others had ended it
 }
 
 // hold is a life in which a relay is known to have had the fence: when each question was asked, after one number and up to another.
@@ -105,7 +106,7 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 		}
 		return wait
 	}
-	e.done = true
+	e.done, e.fenced = true, !r.Standing.Finished()
 	return Wait{}
 }
 

@@ -107,6 +107,15 @@ func (f *Founding) Running() (views []panel.View) {
 	return views
 }
 
+// LastViews returns those in which an earlier run may have been when this founding stopped it. It reports false if
+// that is yet to be done, or if the run was over before its views could be found.
+func (f *Founding) LastViews(run panel.RunID) (views []panel.View, ok bool) {
+	if e := f.endings[run]; e != nil && e.fenced {
+		return e.views(), true
+	}
+	return nil, false
+}
+
 // Advance does what is due. The draft is the first view but for its number and panel; it has no seats unless every founder is ready.
 // words has the latest of each seat's delegate, in the same order. Once done, the run may begin with the view that is returned.
 func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run panel.RunID, first panel.View, done bool) {

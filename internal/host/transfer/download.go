@@ -42,6 +42,8 @@ type Download struct {
 type Request struct {
 	// Peers returns the hosts to ask. They may change.
 	Peers func() []mesh.Host
+	// Own, if not nil, is the blob as this host has it. Nobody is then asked, and there must be no Dst.
+	Own *Blob
 	// Dst, if not nil, has the blob's size, and is borrowed until the download ends.
 	Dst []byte
 	// Urgent is for a blob that steps are waiting for. Any other is background traffic.
@@ -120,6 +122,10 @@ func (d *Download) holder(host mesh.Host) *holder {
 
 // inquire asks the present peers who have not said whether they have the blob.
 func (d *Download) inquire(now time.Time) {
+	if d.Own != nil {
+		d.copyOwn(now)
+		return
+	}
 	peers := d.Peers()
 	d.holders = slices.DeleteFunc(d.holders, func(h *holder) bool {
 		gone := !slices.Contains(peers, h.source.host)
@@ -142,6 +148,27 @@ func (d *Download) inquire(now time.Time) {
 		}
 	}
 	d.choose(now)
+}
+
+// copyOwn checks and copies some more of a blob that this host has. All at once would hold the lock for too long.
+func (d *Download) copyOwn(now time.Time) {
+	const piecesAtOnce = 64
+	for range piecesAtOnce {
+		i := len(d.parts)
+		if i == len(d.Own.pieces) {
+			d.end(nil)
+			return
+		}
+		piece := d.Own.read(i)
+		if piece == nil {
+			d.end(ErrUnavailable)
+			return
+		}
+		d.parts = append(d.parts, bytes.Clone(piece.B))
+		d.got.Add(d.Own.pieces[i])
+		piece.Release()
+	}
+	d.service.transport.TickBy(now.Add(time.Millisecond))
 }
 
 func (d *Download) ask(now time.Time, h *holder, ask message) {

@@ -28,7 +28,6 @@ func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) 
 }
 
 func TestAnElasticJobOutlivesItsLastMembersFirstHost(t *testing.T) {
-	known.Issue(t, "left-out-site-gives-up-its-state", "the job was lost")
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	s.loseInTurn(j, s.hostAt[1][1], s.hostAt[0][0])

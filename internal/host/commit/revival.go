@@ -1,0 +1,161 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/naming"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A job is orphaned if every member's delegate has gone, though hosts without seats still have its state (reserve.go).
+// Nobody is left who may propose a view. So the members' other hosts put their parts in reserve too, every site catches up from the
+// reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
+// fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
+
+// revival is a delegate's part in that, in one round.
+type revival struct {
+	readyAt   time.Time // since when its site has been level
+	founding  *naming.Founding
+	failed    bool
+	abdicated bool // it had a seat, and gave that up without voting
+}
+
+// mayCommit reports whether a record has seats enough.
+func (e *Elastic) mayCommit(r *record) bool { return len(r.seats) >= e.cfg.MinSites }
+
+// orphanage returns noneNoted if the job is orphaned, unread if it may be, and otherwise something else.
+func (d *delegate) orphanage(a *assembly) testimony {
+	e, v := d.host, &d.host.views
+	switch {
+	case a.gone != a.all || e.record.steps.finished() || v.keeper.Closed() || d.revival.failed || !d.stateSurvives():
+		return unreadable
+	case !e.mayCommit(&e.record):
+		return noneNoted
+	case v.stamp.Oldest != 0: // a note may have been left with a panel that has been dropped
+		return unreadable
+	}
+	return v.readNotes(a.now, a.all, e.Commits())
+}
+
+// stateSurvives reports whether this site has caught up, or could from the reserves that there are and that the members' hosts would keep.
+func (d *delegate) stateSurvives() bool {
+	e := d.host
+	if e.standing.seat == 0 && e.standing.holds == e.Commits()+1 && e.held == e.standing.holds {
+		return true
+	}
+	sites := append(e.record.reserveSites(), d.presentSeat().Hosts)
+	for _, s := range e.record.seats {
+		sites = append(sites, s.Hosts)
+	}
+	return everyGroup(sites, func(group int) bool {
+		return slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
+	})
+}
+
+// hearsOfRevival reports whether another site is founding the next run, so that a fence is no reason to stop.
+func (d *delegate) hearsOfRevival() bool {
+	return d.hearsOfOrphanage(func(n *notice) bool { return n.word.Run != panel.RunID{} })
+}
+
+// hearsOfOrphanage reports whether another site has lately found the job orphaned, in a notice that matches.
+func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
+	p := d.host.post
+	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		n := c.last
+		return n != nil && n.orphaned && !n.leaving && n.failure == healthy && n.record.job == p.record.job && n.record.round == p.record.round &&
+			p.now.Sub(c.lastAt) < keepTime && match(n)
+	})
+}
+
+// tendOrphan does the work of a delegate without a seat. It reports whether the job may yet be revived, and whether it just has been.
+func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
+	e, found := d.host, d.orphanage(a)
+	d.site.orphaned, d.awaited = found == noneNoted, Fault{}
+	if f := d.revival.founding; f != nil {
+		d.site.word = f.Word()
+	}
+	e.orphaned = d.site.orphaned || d.hearsOfOrphanage(func(*notice) bool { return true })
+	if !d.site.orphaned || !d.isLevel(&d.site) {
+		d.revival.readyAt = time.Time{}
+		return e.orphaned || found == unread, false
+	}
+	return true, d.isHeir() && d.revive(a)
+}
+
+func (d *delegate) isLevel(n *news) bool {
+	return n.offer.id != 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
+}
+
+// isHeir reports whether this site, which is level, is the one to found the next run. Two that tried at once might end each other's.
+func (d *delegate) isHeir() bool {
+	p := d.host.post
+	goesFirst := func(c *contact) bool {
+		return p.hears(c) && c.latest.orphaned && d.isLevel(&c.latest.news) && c.host.Site < p.cfg.Self.Site
+	}
+	announced := p.now.Sub(firstTime(&d.revival.readyAt, p.now)) >= steadyTime
+	return d.revival.founding != nil || (announced && !d.hearsOfRevival() && !slices.ContainsFunc(p.remotes, goesFirst))
+}
+
+// revive works towards that run, and reports whether it has begun.
+func (d *delegate) revive(a *assembly) bool {
+	e, r := d.host, &d.revival
+	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.site.offer})
+	next.kept = 0
+	if r.founding == nil {
+		e.cfg.runs++ // or it would take the answers to an earlier founding for its own
+		r.founding = naming.NewFounding(e.cfg.naming(asFounder), next.delegates, func(h mesh.Host) bool {
+			seat, ok := e.record.seatOf(h.Site)
+			return h == e.cfg.Self || (ok && seat.Hosts[0] == h)
+		})
+	}
+	draft := e.cfg.marked(next.draft())
+	if slices.ContainsFunc(r.founding.Running(), e.mayHaveGoneOn) {
+		r.failed = true
+		return false
+	}
+	run, whole, done := r.founding.Advance(a.now, draft, make([]naming.Word, 1))
+	d.site.word, d.awaited = r.founding.Word(), e.cfg.faultOf(r.founding.Wait())
+	last, fenced := r.founding.LastViews(e.views.run)
+	r.failed = r.founding.Replaced() || (done && !fenced) || slices.ContainsFunc(last, e.mayHaveGoneOn)
+	founding := r.founding
+	if !done || r.failed || !e.learn(run, whole) {
+		return false
+	}
+	e.views.keeper.Inherit(founding)
+	return true
+}
+
+// mayHaveGoneOn reports whether a view that a relay has may have decided what a revival from this host's record would undo.
+func (e *Elastic) mayHaveGoneOn(v panel.View) bool {
+	r, err := wire.Decode[record](v.State)
+	seat, _ := r.seatOf(e.cfg.Self.Site)
+	switch own := &e.record; {
+	case v.Number == 0:
+		return false
+	case err != nil || r.job != own.job || r.steps.commits > own.steps.commits || len(r.seats) == 0:
+		return true
+	case seat.delegate == e.post.incarnation && len(r.seats) == 1: // its own, from an earlier try
+		return false
+	case Jumps(own.round, r.round) || Jumps(own.steps.next, r.steps.next):
+		return true
+	}
+	return e.mayCommit(&r) && seat.delegate != e.post.incarnation && v.Stamp().After(e.views.stamp)
+}
+
+// abdicates gives up the seat of the last member's delegate, which has lost its state, if that orphans the job. The next view would end it.
+func (d *delegate) abdicates(a *assembly) bool {
+	e := d.host
+	if e.standing.health != resigned || a.resigned() != a.all || e.inDoubt(d.voted) || e.record.steps.finished() || d.mendable(a) ||
+		(len(d.applicants().level) == 0 && !d.stateSurvives()) {
+		return false
+	}
+	e.giveUpSeat()
+	d.revival.abdicated = true
+	return true
+}
+
+// inDoubt reports whether the open step may commit, for all that is known from one vote.
+func (e *Elastic) inDoubt(voted bool) bool { return voted && e.mayCommit(&e.record) }

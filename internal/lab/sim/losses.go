@@ -173,16 +173,16 @@ func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
 	})
 }
 
-// stateIsGone reports whether no member has its first host, or some group's state is neither at a member nor at a site that was in the last commit.
+// stateIsGone reports whether some group's state is neither at a member nor at a site that was in the last commit.
 func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 	const dealt = 6 // groups, after which those of sites with up to three hosts come round together
 	keepers := members
+	if len(p.commits) > 0 {
+		keepers |= p.commits[len(p.commits)-1].members
+	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, group) }) {
 			return true
-		}
-		if len(p.commits) > 0 {
-			keepers |= p.commits[len(p.commits)-1].members
 		}
 	}
 	return false

@@ -11,7 +11,7 @@ import (
 
 func TestReserveSeeds(t *testing.T) { runSomeSeeds(t, *seedCount/30, runLossesInTurn) }
 
-// runLossesInTurn has each site of a job that needs them all lose a host, at any distance in time. Only the first site loses its
+// runLossesInTurn has each site of a job that needs them all lose a host, at any distance in time. Only one site loses its
 // first host, so some host always holds each part, and the job must not be lost.
 func runLossesInTurn(seed uint64, log io.Writer) (Result, error) {
 	r := rand.New(rand.NewPCG(seed, 37))
@@ -29,9 +29,10 @@ func runLossesInTurn(seed uint64, log io.Writer) (Result, error) {
 	gap := oneOf(r, 300*time.Millisecond, 300*time.Millisecond, 4*time.Second, time.Minute)
 	length := gap*time.Duration(len(j.posts)-1) + 2*time.Second
 	var at time.Duration
+	beheaded := r.IntN(len(j.posts))
 	for site, posts := range j.posts {
 		victims := posts[1:]
-		if site == 0 {
+		if site == beheaded {
 			victims = posts[:1]
 		}
 		w.strike(at, w.between(0, oneOf(r, 100*time.Millisecond, 4*length)), func() func() { return j.loseHost(victims) })

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -160,6 +161,7 @@ func (r *Relay) noteMove(now time.Time, row, old mesh.Row) {
 func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
 	s.clock.lead()
+	s.serial = wire.Serial{Life: cmp.Or(s.serial.Life, uint64(now.UnixNano())<<8|uint64(r.cfg.ID)), Number: s.serial.Number + 1}
 	row := r.siteRow(now)
 	r.noteMove(now, row, s.rows[r.cfg.Site])
 	s.rows[r.cfg.Site], s.written[r.cfg.Site] = row, now
@@ -169,7 +171,7 @@ func (r *Relay) leadSite(now time.Time) {
 	}
 	r.forgetDamagedRows()
 	table := r.Table(now)
-	s.scratch = wire.AppendBulletin(s.scratch[:0], wire.Bulletin{Paces: r.lead.paces, Clock: s.clock.read(now), Table: table})
+	s.scratch = wire.AppendBulletin(s.scratch[:0], wire.Bulletin{Paces: r.lead.paces, Clock: s.clock.read(now), Table: table, Serial: s.serial})
 	r.publishBulletin(now, s.scratch, allSiblings)
 	if next := r.lead.rhythm.next; next.After(now) && !s.busy {
 		s.reported = minTime(now, next.Add(-access.IdlePeriod))

@@ -45,6 +45,7 @@ type siteState struct {
 	urgent    bool // report now
 	parting   parting
 	clock     siteClock
+	serial    wire.Serial // of the last bulletin that this relay wrote
 	endings   []ending
 	wills     []mesh.Will
 	scratch   []byte

@@ -6,6 +6,8 @@
 
 **Cause.** Peers go by the ages that the processes give. A process knows a leap of its clock from a pause only after a second of its site's clock.
 
-**Open.** Ages cannot settle it. The site's relays would have to number a host's processes on disk, as [for two of nearly one age](both-processes-are-dismissed.md). That has not been tried.
+**Fix.** Peers go by [the first bulletin that each process heard](both-processes-are-dismissed.md), in which no clock has a part.
 
-**Test.** `TestASuccessorWhoseClockHasJustLeaptIsNotDismissed`, which is expected to fail.
+**Open.** Bulletins are numbered within one life of one lead, so ages still decide between processes that started under different ones. Carrying the numbers on from lead to lead was weighed and dropped: a lead that was paused would give lower ones later.
+
+**Test.** `TestASuccessorWhoseClockHasJustLeaptIsNotDismissed`. `TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed` is expected to fail.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 // believed, but told so, and then falls silent for good. A peer knows it either as one that it has seen replaced,
 // or as the older of two that both show themselves alive. So that both can, a hello that is not for the believed
 // process goes to every process that is attached as the host.
+//
+// The site's lead relay says which is the older (birth.go). Only if it cannot are their own ages compared.
 
 const (
 	// maxFormer is how many of a host's replaced incarnations are remembered. Earlier ones are known by their age.
@@ -92,7 +95,7 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 //
 // What is known of the present one's age may be too little: its hello may have been delayed, or this machine
 // suspended since. So nobody is dismissed in its favour until it has answered again.
-func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime) bool {
+func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime, born birth) bool {
 	own := t.lifetime(now)
 	present := lifetime{own.most + p.older.most, own.least + p.older.least}
 	// Time in which the present one was not awake counts, since one that is frozen is the likeliest to be replaced; but not a leap that this host has seen its clock make.
@@ -100,15 +103,20 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 	if p.contest.rival == other {
 		p.contest.rivalOlder = max(p.contest.rivalOlder, its.most-own.most)
 	}
+	dated := born.comparable(p.birth)
 	switch {
 	case p.incarnation == 0:
 		return true
-	case its.most+usualDelay < present.least:
+	case dated && cmp.Or(born.compare(p.birth), cmp.Compare(other, p.incarnation)) > 0:
+	case !dated && its.most+usualDelay < present.least:
 	case p.contest.rival != other:
 		p.contest, p.challenge = contest{rival: other, began: now, asked: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, t.cfg.Rand.Uint64()|1
 		return false
 	case !p.contest.defended:
 		return now.Sub(p.contest.began) >= contestTime
+	case dated:
+		p.dismiss(other)
+		return false
 	case (p.contest.rivalOlder - p.contest.believedOlder).Abs() < usualDelay: // one hello of each cannot tell, and every peer must choose alike
 		if now.Sub(p.contest.began) < contestTime {
 			return false

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type peer struct {
 	incarnation  uint64 // 0 until known
 	epoch        uint32 // counts its restarts
 	challenge    uint64
+	birth        birth
 	older        lifetime      // by how much that incarnation is older than this host
 	olderAtFirst time.Duration // older.most when it was first believed, had that hello waited out this host's pauses
 	former       []uint64      // incarnations that have been replaced: see fence.go
@@ -115,7 +117,9 @@ func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, di
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
 	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), dismissed)
-	return draft.End(wire.AppendNumbers(b, uint64(t.lifetime(now).most.Milliseconds()), uint64(t.awake.Milliseconds())))
+	b = wire.AppendNumbers(b, uint64(t.lifetime(now).most.Milliseconds()), uint64(t.awake.Milliseconds()))
+	born := t.birth()
+	return draft.End(wire.AppendNumbers(wire.AppendU64s(b, born.Life, born.Number), uint64(born.waited.Milliseconds())))
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
@@ -135,6 +139,10 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return time.Duration(r.Number(math.MaxInt64/4/uint64(time.Millisecond))) * time.Millisecond
 	}
 	dismissed, life := r.U64(), lifetime{span(), span()}
+	var born birth
+	if r.Protocol() >= 3 {
+		born = birth{wire.Serial{Life: r.U64(), Number: r.U64()}, span()}
+	}
 	r.Leave(outside)
 	if r.Err() != nil || !agreed {
 		return Invalid
@@ -144,7 +152,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return Used
 	}
 	alive := echo == p.challenge && !p.isFormer(pkt.From)
-	adopted := alive && pkt.From != p.incarnation && t.prevails(now, p, pkt.From, life)
+	adopted := alive && pkt.From != p.incarnation && t.prevails(now, p, pkt.From, life, born)
 	if p.isFormer(pkt.From) {
 		t.rebuff(now, p, pkt.From)
 		return Used
@@ -153,12 +161,12 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return Invalid
 	}
 	if adopted {
-		p.protocol, p.contest, p.olderAtFirst = protocol, contest{}, life.most-t.lifetime(now).least
+		p.protocol, p.birth, p.contest, p.olderAtFirst = protocol, born, contest{}, life.most-t.lifetime(now).least
 		t.adopt(now, p, pkt.From)
 	}
 	if own := t.lifetime(now); alive && pkt.From == p.incarnation {
 		p.older, p.contest.defended = lifetime{life.most - own.most, life.least - own.least}, true
-		p.contest.believedOlder = max(p.contest.believedOlder, p.older.most)
+		p.birth, p.contest.believedOlder = cmp.Or(born, p.birth), max(p.contest.believedOlder, p.older.most)
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
 	switch {

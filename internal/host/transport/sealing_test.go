@@ -115,6 +115,8 @@ func TestARelayCannotSpeakForAHost(t *testing.T) {
 		Oldest, Newest  wire.Protocol
 		Dismissed       [8]byte
 		Most, Least     uint64
+		Serial          [16]byte
+		Waited          uint64
 	}
 	forge(1, wire.Packet{From: seen.From, To: seen.To, Type: seen.Type, Payload: []byte("forged")})
 	forge(0, wire.Packet{From: seen.To, To: seen.From, Type: ack, Payload: append(wire.AppendU64s(wire.Append(nil, wire.Newest, uint8(1)), seen.Number), 0, 0, 0)})

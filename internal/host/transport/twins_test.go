@@ -7,12 +7,16 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // twin is one of two live processes of a host, as some peer hears it.
-type twin struct{ born, delay, leap time.Duration }
+type twin struct {
+	born, delay, leap time.Duration
+	lead              uint64 // tells apart the relays that led its site when it started
+}
 
 // dismissed reports which of them a peer that is new to both tells to stop.
 func dismissed(twins [2]twin) (told [2]bool) {
@@ -21,6 +25,11 @@ func dismissed(twins [2]twin) (told [2]bool) {
 		return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
 	}
 	judge, both := process(0, 1, 0), [2]*Transport{process(1, 2, twins[0].born), process(1, 3, twins[1].born)}
+	for i, process := range both {
+		number := twins[i].born/access.IdlePeriod + 1
+		process.Access.FirstBulletin = wire.Serial{Life: 1 + twins[i].lead, Number: uint64(number)}
+		process.Access.FirstAt = start.Add(number * access.IdlePeriod)
+	}
 	p, now := judge.peer(both[0].Self()), start.Add(30*time.Second)
 	for range 40 {
 		for i, from := range both {
@@ -34,18 +43,47 @@ func dismissed(twins [2]twin) (told [2]bool) {
 	return [2]bool{p.isFormer(both[0].incarnation), p.isFormer(both[1].incarnation)}
 }
 
-func TestPeersDismissTheSameOfTwoProcessesWhateverTheirDelays(t *testing.T) {
+func TestPeersDismissTheSameOfTwoProcessesWhateverTheirDelays(t *testing.T) { dismissAlike(t, 0) }
+
+func TestPeersDismissTheSameOfTwoProcessesThatStartedUnderDifferentLeads(t *testing.T) {
 	known.Issue(t, "both-processes-are-dismissed", "they differ")
-	younger := twin{born: 200 * time.Millisecond}
+	dismissAlike(t, 1)
+}
+
+func dismissAlike(t *testing.T, lead uint64) {
+	younger := twin{born: 200 * time.Millisecond, lead: lead}
 	near, far := dismissed([2]twin{{}, younger}), dismissed([2]twin{{delay: 300 * time.Millisecond}, younger})
 	if near != far {
 		t.Errorf("they differ: one dismisses %v, and the other %v", near, far)
 	}
 }
 
-func TestASuccessorWhoseClockHasJustLeaptIsNotDismissed(t *testing.T) {
+func TestASuccessorWhoseClockHasJustLeaptIsNotDismissed(t *testing.T) { outliveALeap(t, 0) }
+
+func TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed(t *testing.T) {
 	known.Issue(t, "leapt-clock-passes-for-older", "the successor is dismissed")
-	if dismissed([2]twin{{}, {born: 10 * time.Second, leap: time.Minute}})[1] {
+	outliveALeap(t, 1)
+}
+
+func outliveALeap(t *testing.T, lead uint64) {
+	if dismissed([2]twin{{}, {born: 10 * time.Second, leap: time.Minute, lead: lead}})[1] {
 		t.Error("the successor is dismissed")
+	}
+}
+
+func TestOnlyTheOlderOfTwoProcessesIsDismissed(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	span := func(most time.Duration) time.Duration { return time.Duration(r.Int64N(int64(most) >> r.IntN(10))) }
+	for range 30 {
+		var twins [2]twin
+		for i := range twins {
+			twins[i] = twin{delay: span(5 * time.Second), leap: span(time.Minute)}
+		}
+		older := r.IntN(2)
+		twins[older].born = span(time.Second)
+		twins[1-older].born = twins[older].born + time.Millisecond + span(10*time.Second)
+		if told := dismissed(twins); !told[older] || told[1-older] {
+			t.Errorf("of %+v it dismisses %v", twins, told)
+		}
 	}
 }

@@ -28,6 +28,9 @@ type Client struct {
 	Findings mesh.Findings
 	Revision uint32 // of the cluster file; likewise
 
+	FirstBulletin wire.Serial // that it heard,
+	FirstAt       time.Time   // and when
+
 	TableAt   time.Time
 	SiteClock time.Duration // what the bulletin that brought it said
 	place     int           // spreads the site's clients over its relays
@@ -65,6 +68,9 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 			return err
 		}
 		c.Table, c.TableAt, c.SiteClock = bulletin.Table, now, bulletin.Clock
+		if c.FirstAt.IsZero() {
+			c.FirstBulletin, c.FirstAt = bulletin.Serial, now
+		}
 		c.SetWidths(bulletin.Table[c.site])
 		c.checkHome(now)
 	case wire.KindPlan:

@@ -12,7 +12,12 @@ type Bulletin struct {
 	Paces []mesh.Pace   // by far site
 	Clock time.Duration `wire:"exact"` // the lead's, as the time since 1970: slots are counted by it
 	Table mesh.Table    `wire:"-"`     // it follows, in blocks of its own
+
+	Serial Serial `since:"3"`
 }
+
+// Serial orders the bulletins that a relay writes in one life.
+type Serial struct{ Life, Number uint64 }
 
 // AppendBulletin appends v.
 func AppendBulletin(b []byte, v Bulletin) []byte {

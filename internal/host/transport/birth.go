@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// birth dates a process by the first bulletin that it heard. It never changes, so all peers put two
+// processes of a host in the same order, whatever their delays and whatever the clocks have done since.
+type birth struct {
+	wire.Serial               // zero if it is not known
+	waited      time.Duration // from its start until then
+}
+
+// birth returns none for a process that was long out of touch at first: a later one may have heard an earlier bulletin.
+func (t *Transport) birth() birth {
+	waited := t.Access.FirstAt.Sub(t.born).Truncate(time.Millisecond)
+	if t.Access.FirstAt.IsZero() || waited > 2*access.IdlePeriod {
+		return birth{}
+	}
+	return birth{t.Access.FirstBulletin, waited}
+}
+
+// comparable reports whether one life of one relay has numbered both bulletins.
+func (b birth) comparable(other birth) bool { return b.Life != 0 && b.Life == other.Life }
+
+// compare is positive if b is the later.
+func (b birth) compare(other birth) int {
+	return cmp.Or(cmp.Compare(b.Number, other.Number), cmp.Compare(other.waited, b.waited))
+}

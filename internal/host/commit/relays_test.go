@@ -11,8 +11,9 @@ import (
 // relays is a Cluster with two at each site, which answer at once.
 type relays struct {
 	rand    *rand.Rand
-	failed  bool       // some relay has stopped or restarted
-	ignored panel.Verb // none answers it
+	failed  bool                                // some relay has stopped or restarted
+	ignored panel.Verb                          // none answers it
+	lie     func(panel.Question, *panel.Answer) // if set, it may change each answer
 	at      [mesh.MaxSites][2]relay
 }
 
@@ -51,6 +52,9 @@ func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answe
 			a.Note = relay.notes[q.Run]
 			a.Note.Merge(q.Note)
 			answers, relay.notes[q.Run] = append(answers, a), a.Note
+			if r.lie != nil {
+				r.lie(q, &answers[len(answers)-1])
+			}
 		}
 	}
 	return answers

@@ -121,7 +121,7 @@ func (d *delegate) revive(a *assembly) bool {
 	last, fenced := r.founding.LastViews(e.views.run)
 	r.failed = r.founding.Replaced() || (done && !fenced) || slices.ContainsFunc(last, e.mayHaveGoneOn)
 	founding := r.founding
-	if !done || r.failed || !e.learn(run, whole) {
+	if !done || r.failed || !e.learn(run, e.views.secret, whole) {
 		return false
 	}
 	e.views.keeper.Inherit(founding)

@@ -21,7 +21,8 @@ That costs two fields in the notice, and a second's wait so that two sites do no
 
 Letting a left-out site propose to the old panel was weighed and dropped. Moves do not wait for it, so it cannot know the panel, and asking every relay still forks with one empty disk and a process that was only paused.
 
-**Left.** If the last members were enough to commit, the job is still lost when their panel has moved in that view, a voter has restarted, or a part is only at a host of theirs that has voted.
+**Open.** If the last members were enough to commit, the job is still lost when their panel has moved in that view, a voter has restarted, or a part is only at a host of theirs that has voted.
 So it is if the founding site restarts a host between ending the old run and storing the new one.
 
-**Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn`, `TestAnElasticJobOutlivesItsLastMembersFirstHost` and `TestReserveSeeds` in the simulator, whose judge of losses now counts left-out first hosts too.
+**Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn`, `TestAnElasticJobOutlivesItsLastMembersFirstHost`, `TestReserveSeeds` and `TestRevivalSeeds` in the simulator, whose judge of losses now counts left-out first hosts too.
+`TestAnElasticJobOutlivesTheFirstHostAndRelayOfASoleMemberThatHasYetToCommit` is expected to fail.

@@ -106,9 +106,15 @@ func (v *views) noteCommit(now time.Time, commits uint64) bool {
 		n.count, n.write, n.writeSince = commits, repeater{}, now
 	}
 	if lacking && n.write.isDue(now, wideRepeat) {
-		n.send(votersAt(own, v.present.Panels...), panel.Note{View: n.view, Count: n.count})
+		n.send(votersAt(own, v.present.Panels...), v.signedNote(n.count))
 	}
 	return !lacking
+}
+
+// signedNote returns one that no relay could make up.
+func (v *views) signedNote(count uint64) panel.Note {
+	signature := v.signing.sign(forNote, wire.AppendU64s(slices.Clone(v.run[:]), v.notes.view, count))
+	return panel.Note{View: v.notes.view, Count: count, Signature: [signatureSize]byte(signature)}
 }
 
 // noteStalled reports whether a commit has long waited for its note. If the panel cannot move, only the next view can then hold it.
@@ -135,7 +141,10 @@ func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64) tes
 	for _, voter := range voters {
 		switch note, seen := n.heard[voter]; {
 		case note.View == n.view && note.Count > commits:
-			return oneNoted
+			if v.secret == (Secret{}) || note.Signature == v.signedNote(note.Count).Signature {
+				return oneNoted
+			}
+			said = unreadable
 		case note.View == n.view && note.Sealed:
 		case (seen && note.View != n.view) || n.hasRestarted(voter):
 			said = unreadable

@@ -53,3 +53,15 @@ func TestACommitThatNoVoterCanNoteGoesIntoTheNextView(t *testing.T) {
 		w.await("the commit", 2*patience, func(n *node) bool { return n == w.at(1, 1) || n.Commits() == 1 })
 	}
 }
+
+func TestAForgedNoteCommitsNothing(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.openAll()
+	w.vote(w.nodes[2])
+	w.pass(time.Second)
+	w.amnesia, w.relays.failed = true, true
+	w.relays.lie = func(_ panel.Question, a *panel.Answer) { a.Note.Count = 1 }
+	w.start(w.nodes[0])
+	w.start(w.nodes[1])
+	w.await("the loss", 2*patience, func(n *node) bool { return n.Err() == ErrLost && n.Commits() == 0 })
+}

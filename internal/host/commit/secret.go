@@ -29,6 +29,7 @@ const (
 	forWill     purpose = iota + 1
 	forChosen           // a view that its run has come to
 	forProposed         // one that a ballot has proposed, and that may never be chosen
+	forNote
 )
 
 func (s Secret) sign(p purpose, text []byte) []byte {

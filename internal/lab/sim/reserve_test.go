@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 func TestReserveSeeds(t *testing.T) { runSomeSeeds(t, *seedCount/30, runLossesInTurn) }
@@ -43,4 +45,57 @@ func runLossesInTurn(seed uint64, log io.Writer) (Result, error) {
 		err = errors.New("the job was lost, though every part had a host that lived")
 	}
 	return result, err
+}
+
+func TestRevivalSeeds(t *testing.T) { runSomeSeeds(t, *seedCount/30, runRevival) }
+
+// runRevival has every site but one left out, and then takes that one's first host: before or after it commits alone, and for good or only as it seems.
+func runRevival(seed uint64, log io.Writer) (Result, error) {
+	r := rand.New(rand.NewPCG(seed, 38))
+	j := newWorld(seed, cluster(oneOf(r, 2, 2, 3), oneOf(r, 1, 2), 3)).randomElasticJob()
+	w := j.world
+	w.log = log
+	j.cfg.MinSites = oneOf(r, 1, 2)
+	w.boot(time.Millisecond)
+	j.warmUp()
+	w.calm = false
+
+	const length = 20 * time.Second
+	last := r.IntN(len(j.posts))
+	for site, posts := range j.posts {
+		if site != last {
+			w.strike(0, w.between(0, 5*time.Second), func() func() { return j.loseHost(posts[1:]) })
+		}
+	}
+	w.strike(w.between(0, 6*time.Second), w.between(0, 5*time.Second), oneOf(r,
+		func() func() { return j.loseHost(j.posts[last][:1]) }, func() func() { return j.moveHostAt(j.posts[last], 0) }))
+	if w.chance(0.3) {
+		w.strike(w.between(0, length/2), w.between(0, length/2), w.splitSites)
+		w.randomDisks(r, length)
+	}
+	return w.play(length)
+}
+
+func TestAnElasticJobOutlivesTheFirstHostOfASoleMemberThatHasYetToCommit(t *testing.T) {
+	beheadSoleMember(t, func(*script) {})
+}
+
+func TestAnElasticJobOutlivesTheFirstHostAndRelayOfASoleMemberThatHasYetToCommit(t *testing.T) {
+	known.Issue(t, "left-out-site-gives-up-its-state", "the job was lost")
+	beheadSoleMember(t, func(s *script) {
+		s.kill(s.relayAt[0][0])
+		s.start(s.relayAt[0][0])
+	})
+}
+
+func beheadSoleMember(t *testing.T, also func(*script)) {
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(1, 1000, 20*time.Second)
+	s.wait(time.Second)
+	j.withdrawAt(s.hostAt[1][1])
+	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[1][0]].elastic.Members().Has(1) })
+	s.kill(s.hostAt[0][0])
+	also(s)
+	s.start(s.hostAt[0][0])
+	s.outlives(j)
 }

@@ -126,9 +126,10 @@ func (j *elasticJob) replaceHost() func() {
 }
 
 // moveHost starts a host's number on another machine. The old one comes back later.
-func (j *elasticJob) moveHost() func() {
+func (j *elasticJob) moveHost() func() { return j.moveHostAt(j.anyPost()) }
+
+func (j *elasticJob) moveHostAt(posts []*machine, place int) func() {
 	w := j.world
-	posts, place := j.anyPost()
 	old := posts[place]
 	if t := j.trainers[old]; t == nil || t.dead {
 		return func() {}

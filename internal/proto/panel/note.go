@@ -6,6 +6,8 @@ type Note struct {
 	View   uint64
 	Count  uint64 // of the run's commits, with the last that it found; zero if it has found none
 	Sealed bool   // the count never rises again, so the delegate can act on no other commit in this view
+
+	Signature [16]byte // the hosts' own, of the count
 }
 
 // Merge takes in a note that a host has sent.
@@ -14,7 +16,10 @@ func (n *Note) Merge(other Note) {
 	case other.View > n.View:
 		*n = other
 	case other.View == n.View && !n.Sealed:
-		n.Count, n.Sealed = max(n.Count, other.Count), other.Sealed
+		if other.Count > n.Count {
+			*n = other
+		}
+		n.Sealed = other.Sealed
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 func samples() (Question, Answer, Pull) {
 	ticket := Ticket{name, run(1), Accept, 2, 3}
 	r := Record{run(1), name, true, Open, view(1, 0, 1), Ballot{3, 4}, Ballot{2, 4}, view(2, 0), []Process{here}}
-	return Question{ticket, []uint8{0, 2}, true, r.View, r.Promised, r.Successor, r.Gone, Stamp{1, 2, 3}, run(2), true, Note{1, 2, true}},
-		Answer{ticket, Voter{1, 2, 3, 4}, Superseded, Open, Stamp{1, 1, 0}, []Record{r}, true, false, true, false, 6, 9, []Address{{1, 2}}, Edition{3, 4}, Note{1, 3, true}},
+	return Question{ticket, []uint8{0, 2}, true, r.View, r.Promised, r.Successor, r.Gone, Stamp{1, 2, 3}, run(2), true, Note{1, 2, true, [16]byte{4}}},
+		Answer{ticket, Voter{1, 2, 3, 4}, Superseded, Open, Stamp{1, 1, 0}, []Record{r}, true, false, true, false, 6, 9, []Address{{1, 2}}, Edition{3, 4}, Note{1, 3, true, [16]byte{5}}},
 		Pull{Address{1, 2}, Address{0, 3}, 4, run(1), 7, true, run(5), []Finished{{run(2), true, false}}, []Record{r}, true, 6}
 }
 

@@ -180,8 +180,13 @@ func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 	if len(p.commits) > 0 {
 		keepers |= p.commits[len(p.commits)-1].members
 	}
+	orphaned := !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, 0) })
+	inDoubt := func(site mesh.Site, group int) bool { // and so keeps no reserve
+		a := j.trainers[j.posts[site][group%len(j.posts[site])]].attempt
+		return orphaned && members.Has(site) && members.Len() >= j.cfg.MinSites && a != nil && a.step.Sealed()
+	}
 	for group := range dealt {
-		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, group) }) {
+		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, group) && !inDoubt(site, group) }) {
 			return true
 		}
 	}

@@ -64,8 +64,7 @@ type Elastic struct {
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
-	missed    chronicle // the steps that were decided while it was late
-	reachedAt time.Time // since when it has known of a fence, and had a path to every member
+	missed chronicle // the steps that were decided while it was late
 
 	post     *post
 	delegate *delegate // nil at a plain host

@@ -176,9 +176,9 @@ func (e *Elastic) heedFence() {
 	case e.standing.seat == 0 || e.site.team != e.standing.seat:
 		now := e.post.now
 		if slices.ContainsFunc(e.record.seats, func(s Seat) bool { return !e.cfg.Cluster.Reaches(s.Site()) }) {
-			e.reachedAt = now
+			e.views.reachedAt = now
 		}
-		if now.Sub(firstTime(&e.views.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.reachedAt, now)) >= askTime {
+		if now.Sub(firstTime(&e.views.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.views.reachedAt, now)) >= askTime {
 			e.failure = second
 		}
 	default:

@@ -137,7 +137,7 @@ func (e *Elastic) mayHaveGoneOn(v panel.View) bool {
 		return false
 	case err != nil || r.job != own.job || r.steps.commits > own.steps.commits || len(r.seats) == 0:
 		return true
-	case seat.delegate == e.post.incarnation && len(r.seats) == 1: // its own, from an earlier try
+	case Jumps(r.round, own.round), seat.delegate == e.post.incarnation && len(r.seats) == 1: // one that is long past, or its own from an earlier try
 		return false
 	case Jumps(own.round, r.round) || Jumps(own.steps.next, r.steps.next):
 		return true

@@ -68,17 +68,18 @@ func possibleView(v *panel.View) bool {
 // views is one host's part in keeping and changing those of one run. The zero value knows of no run.
 type views struct {
 	viewNews
-	present  panel.View
-	signing  Secret // the run's, even if it is no longer told
-	site     mesh.Site
-	elastic  bool
-	cluster  Cluster
-	wished   wish
-	keeper   *naming.Keeper
-	proposer *succession.Proposer
-	mover    *succession.Mover
-	notes    notes
-	fencedAt time.Time
+	present   panel.View
+	signing   Secret // the run's, even if it is no longer told
+	site      mesh.Site
+	elastic   bool
+	cluster   Cluster
+	wished    wish
+	keeper    *naming.Keeper
+	proposer  *succession.Proposer
+	mover     *succession.Mover
+	notes     notes
+	fencedAt  time.Time
+	reachedAt time.Time // since when it has known of the fence, and had a path to every member
 }
 
 func (c *Config) naming(role uint64) naming.Config {

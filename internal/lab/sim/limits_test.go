@@ -25,12 +25,14 @@ func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn(t *testing.T) 
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	s.loseInTurn(j, s.hostAt[1][0], s.hostAt[0][1])
+	s.outlives(j)
 }
 
 func TestAnElasticJobOutlivesItsLastMembersFirstHost(t *testing.T) {
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	s.loseInTurn(j, s.hostAt[1][1], s.hostAt[0][0])
+	s.outlives(j)
 }
 
 func (s *script) loseInTurn(j *elasticJob, first, second *machine) {
@@ -41,7 +43,7 @@ func (s *script) loseInTurn(j *elasticJob, first, second *machine) {
 	s.start(second)
 	s.wait(10 * time.Second)
 	s.expect(j.tally.Lost == 0, "the job was lost, though every part had a host that lived")
-	s.outlives(j)
+	s.commitsAmong(j, s.everySite())
 }
 
 // Every part of the state is still held, by the hosts of its group at other sites.

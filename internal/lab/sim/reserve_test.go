@@ -99,3 +99,12 @@ func beheadSoleMember(t *testing.T, also func(*script)) {
 	s.start(s.hostAt[0][0])
 	s.outlives(j)
 }
+
+func TestAnElasticJobIsRevivedAgainAndAgain(t *testing.T) {
+	s := begin(t, cluster(2, 2, 2))
+	j := s.trainElastic(2, 1000, time.Second)
+	for range 3 {
+		s.loseInTurn(j, s.hostAt[1][1], s.hostAt[0][0])
+	}
+	s.outlives(j)
+}

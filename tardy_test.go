@@ -27,6 +27,7 @@ func TestALateSiteGetsTheOthersAverageAndIsInTheNextStep(t *testing.T) {
 		perform(t, 3, 2, func(s *stage) {
 			jobs, groups := s.graced()
 			together(6, func(i int) {
+				jobs[i].SkipFounderCheck()                 // which would want the state that nobody has shared
 				for round, want := range []float32{2, 4} { // (3 + 5) / 4, and (3 + 5 + 12) / 5
 					time.Sleep(10 * time.Second)
 					late, began := i == 5 && round == 0, time.Now()
@@ -121,7 +122,7 @@ func TestALateSiteThatGivesUpItsStepComesBackToMembersThatNeedIt(t *testing.T) {
 					return
 				}
 				if groups[i].StateWanted() {
-					_ = groups[i].ShareState(nil)
+					groups[i].ShareStateAfter(jobs[i].Commits(), nil)
 				}
 				if jobs[i].Behind() {
 					_, _ = jobs[i].CatchUp(ctx)
@@ -149,7 +150,7 @@ func TestALateSiteWhoseHostIsLongAwayCatchesUpAsANewTeam(t *testing.T) {
 			for ctx := s.within(time.Minute); i < 4 && ctx.Err() == nil; time.Sleep(time.Second) {
 				_ = groups[i].AllReduce(ctx, nil, nil, I64, Sum)
 				if groups[i].StateWanted() {
-					_ = groups[i].ShareState(nil)
+					groups[i].ShareStateAfter(jobs[i].Commits(), nil)
 				}
 			}
 			if i >= 4 {

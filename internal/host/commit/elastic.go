@@ -525,7 +525,8 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if n.failure == lost && n.record.round == e.record.round {
 		e.failure = cmp.Or(e.failure, lost)
 	}
-	if n.failure == second && (fromDelegate || (n.seated != 0 && n.run == e.views.run)) {
+	// One that has taken a revival's fence for a second founding stops alone.
+	if n.failure == second && (fromDelegate || (n.seated != 0 && n.run == e.views.run && !e.orphaned)) {
 		e.failure = cmp.Or(e.failure, second)
 	}
 	if !fromDelegate {

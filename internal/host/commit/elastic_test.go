@@ -60,7 +60,7 @@ func (c *club) start(site mesh.Site) {
 		}
 		c.hosts[from] = NewElastic(ElasticConfig{MinSites: 1, Weight: 1,
 			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives),
-				Secret: secretOf(from, c.lives, c.older)}}, c.now)
+				Secret: secretOf(from, c.lives, c.older), Protocol: newest}}, c.now)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 // relays is a Cluster with two at each site, which answer at once.
 type relays struct {
 	rand    *rand.Rand
+	hosts   []int                               // by site, if a test needs founders to look at other sites
 	failed  bool                                // some relay has stopped or restarted
 	ignored panel.Verb                          // none answers it
 	lie     func(panel.Question, *panel.Answer) // if set, it may change each answer
@@ -60,7 +61,7 @@ func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answe
 	return answers
 }
 
-func (*relays) Hosts() []int                   { return nil }
+func (r *relays) Hosts() []int                 { return r.hosts }
 func (*relays) RelaysOf(mesh.Site) []uint8     { return []uint8{0, 1} }
 func (*relays) Revisions() (_, _ uint32)       { return 0, 0 }
 func (*relays) RelaysOutdated() bool           { return false }

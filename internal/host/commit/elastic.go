@@ -83,6 +83,9 @@ type standing struct {
 	late  bool // the state is the one that it had as a member
 }
 
+// wouldKeep reports whether the caller is sure to have the state, and so may be asked for it if the team ends.
+func (s standing) wouldKeep() bool { return s.ready || s.late }
+
 // progress says how far a host, or all the hosts of a site, have caught up.
 //
 // They do so as a team, which has the id of the seat that it would get. A host that restarts or
@@ -558,7 +561,7 @@ func (e *Elastic) hearSite(n siteNews) {
 		e.held = n.replayed.holds
 	}
 	if n.team != s.team || (s.late && n.spoilt) {
-		if s.ready || s.late {
+		if s.wouldKeep() {
 			e.reserve = max(e.reserve, s.holds)
 		}
 		*s = standing{}

@@ -40,6 +40,9 @@ func (r *record) reserveSites() (sites [][]mesh.Host) {
 // inReserve returns the hosts of this site that may keep one.
 func (d *delegate) inReserve() (hosts hostList) {
 	e := d.host
+	if e.standing.holds == e.Commits()+1 && e.held == e.standing.holds { // they have all caught up
+		return d.presentSeat().Hosts
+	}
 	seated := e.record.sites().Has(e.cfg.Self.Site)
 	lately := seated || slices.ContainsFunc(e.record.reserveSites(), func(hosts []mesh.Host) bool { return hosts[0].Site == e.cfg.Self.Site })
 	hosts = e.ownReserve()
@@ -47,7 +50,7 @@ func (d *delegate) inReserve() (hosts hostList) {
 		n := c.last
 		keeps := lately
 		if n != nil {
-			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || n.standing.holds == e.Commits()+1 || (lately && n.standing.seat != 0 && n.standing.health != resigned))
+			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.wouldKeep() && n.standing.holds == e.Commits()+1) || (lately && n.standing.seat != 0 && n.standing.health != resigned))
 		}
 		inDoubt := seated && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
 		if keeps && !inDoubt && e.post.now.Sub(c.heard) < keepTime {

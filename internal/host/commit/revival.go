@@ -40,15 +40,17 @@ func (d *delegate) orphanage(a *assembly) testimony {
 	return v.readNotes(a.now, a.all, e.Commits())
 }
 
-// stateSurvives reports whether this site has caught up, or could from the reserves that there are and that the members' hosts would keep.
+// stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
 func (d *delegate) stateSurvives() bool {
 	e := d.host
-	if e.standing.seat == 0 && e.standing.holds == e.Commits()+1 && e.held == e.standing.holds {
-		return true
-	}
 	sites := append(e.record.reserveSites(), d.presentSeat().Hosts)
 	for _, s := range e.record.seats {
 		sites = append(sites, s.Hosts)
+	}
+	for _, c := range e.post.remotes {
+		if e.post.hears(c) && c.latest.offer.id != 0 && len(c.latest.inReserve) > 0 {
+			sites = append(sites, c.latest.offer.Hosts)
+		}
 	}
 	return everyGroup(sites, func(group int) bool {
 		return slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
@@ -145,11 +147,10 @@ func (e *Elastic) mayHaveGoneOn(v panel.View) bool {
 	return e.mayCommit(&r) && seat.delegate != e.post.incarnation && v.Stamp().After(e.views.stamp)
 }
 
-// abdicates gives up the seat of the last member's delegate, which has lost its state, if that orphans the job. The next view would end it.
+// abdicates gives up this delegate's seat, if no member can be mended and the job could be revived. The next view would end it.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
-	if e.standing.health != resigned || a.resigned() != a.all || e.inDoubt(d.voted) || e.record.steps.finished() || d.mendable(a) ||
-		(len(d.applicants().level) == 0 && !d.stateSurvives()) {
+	if a.resigned() != a.all || e.inDoubt(d.voted) || e.record.steps.finished() || d.mendable(a) || !d.stateSurvives() {
 		return false
 	}
 	e.giveUpSeat()

@@ -28,10 +28,11 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
-	history  uint64 // its state: a hash of every commit applied
-	attempt  *elasticAttempt
-	behindAt time.Duration // when it began to catch up; zero unless it is
-	together int           // steps committed with every site since the faults ended
+	history   uint64 // its state: a hash of every commit applied
+	attempt   *elasticAttempt
+	behindAt  time.Duration // when it began to catch up; zero unless it is
+	fetchedAt time.Duration // and when it last did
+	together  int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -157,7 +158,7 @@ func (t *elasticTrainer) catchUp() {
 		return
 	}
 	t.job.witnessFetch(t)
-	t.behindAt = 0
+	t.behindAt, t.fetchedAt = 0, t.world.now
 	commits := t.elastic.Applied()
 	t.world.logf("%v has the state after %d commits", t.process, commits)
 	if commits > uint64(len(t.past.commits)) {

@@ -10,11 +10,12 @@
 One note of the commit settles the step as committed. None, in the lives that the panel lists, shows that nobody was told and that nobody can be, so the step is abandoned. Either goes through the panel's decree.
 
 **Cost.** One more round trip to the site's relays in each commit, with no disk. A field in the question, the answer and the view. If every voter restarts between the votes and the commit while a host is down,
-a fixed job's commit waits for that host's `Patience`, and then goes into a new view.
+a fixed job's hosts stay in doubt until that host is back.
 
 **Tried.** Syncing the note, on paper: one old disk would then say that a committed step had not, and a full disk must not stop steps. Having each first host leave an empty note as a view begins, to tell it from one of the last release:
 four of some thousands of drawn runs lost the job, since that host died first. The view now says which release its first hosts have.
-The first form also hung a fixed job whose relays and one host had restarted, as its panel could not move to take the note.
+The first form also hung a fixed job whose relays and one host had restarted, as its panel could not move to take the note. The commit now goes into the next view.
+Doing that for a host that was only silent lost a job whose hosts all lived, when the relays' disks were empty too.
 
 **Open.** If a voter of those sites restarts or dies along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
 

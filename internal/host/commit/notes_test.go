@@ -43,15 +43,24 @@ func TestADelegateWhoseNotesHaveBeenSealedTellsOfNoCommit(t *testing.T) {
 }
 
 func TestACommitThatNoVoterCanNoteGoesIntoTheNextView(t *testing.T) {
-	for _, strike := range []func(*world, *node){(*world).start, (*world).kill} {
-		w := joined(t, 2, 2)
-		w.openAll()
-		w.each(w.vote)
-		w.pass(wan)
-		strike(w, w.at(1, 1))
-		w.eachRelay(w.relays.start)
-		w.await("the commit", 2*patience, func(n *node) bool { return n == w.at(1, 1) || n.Commits() == 1 })
-	}
+	w := joined(t, 2, 2)
+	w.openAll()
+	w.each(w.vote)
+	w.pass(wan)
+	w.start(w.at(1, 1))
+	w.eachRelay(w.relays.start)
+	w.await("the commit", 2*patience, func(n *node) bool { return n == w.at(1, 1) || n.Commits() == 1 })
+}
+
+func TestACommitThatWaitsForItsNoteLosesNoJobWhoseHostsLive(t *testing.T) {
+	w := joined(t, 2, 2)
+	w.openAll()
+	w.each(w.vote)
+	w.pass(wan)
+	w.at(1, 1).wakeAt = w.now.Add(3 * patience)
+	w.eachRelay(w.relays.wipe)
+	w.expect(0, 4*patience, 0, 0)
+	w.commitOne()
 }
 
 func TestAForgedNoteCommitsNothing(t *testing.T) {

@@ -52,7 +52,7 @@ func (r *reformer) wish(past *memory) wish {
 	case m.leaving && m.round.openedAt.IsZero():
 	case m.inView() && m.round.lacksMajority(), past.inView() && past.sealed && m.quorumLost(m.gone(past.view)):
 		return change
-	case m.inView() && m.views.noteStalled(m.now, m.ledger.commits) && slices.Contains([]Cause{Restarted, Silent}, m.round.complaint().Cause):
+	case m.inView() && m.views.noteStalled(m.now, m.ledger.commits) && m.round.complaint().Cause == Restarted:
 		return change
 	case m.hasJoined && (!m.inView() || !m.round.brokenAt.IsZero()):
 		return prepare

@@ -26,11 +26,11 @@ type revival struct {
 // mayCommit reports whether a record has seats enough.
 func (e *Elastic) mayCommit(r *record) bool { return len(r.seats) >= e.cfg.MinSites }
 
-// orphanage returns noneNoted if the job is orphaned, unread if it may be, and otherwise something else.
-func (d *delegate) orphanage(a *assembly) testimony {
+// lastWord returns noneNoted if members that have all gone have left the job as this host knows it, and unread while that may be so.
+func (d *delegate) lastWord(a *assembly) testimony {
 	e, v := d.host, &d.host.views
 	switch {
-	case a.gone != a.all || e.record.steps.finished() || v.keeper.Closed() || d.revival.failed || !d.stateSurvives():
+	case e.record.steps.finished() || v.keeper.Closed() || d.revival.failed:
 		return unreadable
 	case !e.mayCommit(&e.record):
 		return noneNoted
@@ -74,15 +74,21 @@ func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
 
 // tendOrphan does the work of a delegate without a seat. It reports whether the job may yet be revived, and whether it just has been.
 func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
-	e, found := d.host, d.orphanage(a)
-	d.site.orphaned, d.awaited = found == noneNoted, Fault{}
+	e, found := d.host, unread
+	told := d.hearsOfOrphanage(func(*notice) bool { return true })
+	survives := a.gone == a.all && d.stateSurvives()
+	if a.gone == a.all && (survives || told) {
+		found = d.lastWord(a)
+	}
+	hopeful = ((survives || told) && (found == noneNoted || found == unread)) || d.hearsOfRevival()
+	d.site.orphaned, d.awaited = survives && found == noneNoted, Fault{}
 	if f := d.revival.founding; f != nil {
 		d.site.word = f.Word()
 	}
-	e.orphaned = d.site.orphaned || d.hearsOfOrphanage(func(*notice) bool { return true })
+	e.orphaned = d.site.orphaned || (told && hopeful)
 	if !d.site.orphaned || !d.isLevel(&d.site) {
 		d.revival.readyAt = time.Time{}
-		return e.orphaned || found == unread, false
+		return hopeful, false
 	}
 	return true, d.isHeir() && d.revive(a)
 }

@@ -185,13 +185,13 @@ func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 		a := j.trainers[j.posts[site][group%len(j.posts[site])]].attempt
 		return orphaned && members.Has(site) && members.Len() >= j.cfg.MinSites && a != nil && a.step.Sealed()
 	}
-	untold := func(site mesh.Site, group int) bool { // the last members gave up before they could hear that its state had come
+	untold := func(site mesh.Site) bool { // the last members gave up before they could hear that its state had come
 		t := j.trainers[j.posts[site][0]]
-		return group == 0 && !members.Has(site) && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
+		return !members.Has(site) && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
 	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {
-			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site, group)
+			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site)
 		}) {
 			return true
 		}

@@ -28,6 +28,8 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
+	oldSeats []panel.Seat // of the views and claims that disks had when it began
+
 	history   uint64 // its state: a hash of every commit applied
 	attempt   *elasticAttempt
 	behindAt  time.Duration // when it began to catch up; zero unless it is
@@ -55,6 +57,9 @@ type elasticAttempt struct {
 func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	t := &elasticTrainer{process: p, job: j, place: slices.Index(j.posts[p.site], p.machine)}
 	t.task = task{host: p.host, do: t.work}
+	for _, v := range j.world.viewsOnDisks(j.configFor(p.machine)) {
+		t.oldSeats = append(t.oldSeats, v.Seats...)
+	}
 	var err error
 	t.core, err = p.host.core.Collectives.Join(p.now(), j.configFor(p.machine))
 	if err != nil {

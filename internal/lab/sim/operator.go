@@ -107,9 +107,11 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	return nil
 }
 
-// claims returns whether a seat shows that a view is only this founder's own claim.
+// claims returns whether a seat shows that a view is only this founder's own claim, and not one of an earlier Join by its process.
 func (t *elasticTrainer) claims(v panel.View) func(panel.Seat) bool {
-	return func(s panel.Seat) bool { return v.Number == 0 && s.Delegate.ID == t.host.core.Process() }
+	return func(s panel.Seat) bool {
+		return v.Number == 0 && s.Delegate.ID == t.host.core.Process() && !slices.Contains(t.oldSeats, s)
+	}
 }
 
 // mustChangeView reports whether a member has lost a host, or been out of touch, since the job ran steadily; or a sole one's relay its disk, or has restarted while another ails.

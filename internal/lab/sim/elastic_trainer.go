@@ -12,6 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // closeTime is how long a host that leaves waits for the others to know, as in the root package.

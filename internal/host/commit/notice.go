@@ -81,6 +81,9 @@ type news struct {
 	inReserve hostList `since:"3"` // to a delegate: see reserve.go
 
 	postscript postscript `since:"3"`
+
+	orphaned  bool `since:"3"` // from a delegate: see revival.go
+	abdicated bool `since:"3"` // likewise, to its hosts
 }
 
 // decodeNotice parses a notice. The result does not refer to b.

@@ -81,17 +81,19 @@ func possibleView(v *panel.View) bool {
 // views is one host's part in keeping and changing those of one run. The zero value knows of no run.
 type views struct {
 	viewNews
-	present  panel.View
-	signing  Secret // the run's, even if it is no longer told
-	widest   uint32 // the newest cluster file from which it has taken voters that its own lacks
-	site     mesh.Site
-	elastic  bool
-	cluster  Cluster
-	wished   wish
-	keeper   *naming.Keeper
-	proposer *succession.Proposer
-	mover    *succession.Mover
-	fencedAt time.Time
+	present   panel.View
+	signing   Secret // the run's, even if it is no longer told
+	widest    uint32 // the newest cluster file from which it has taken voters that its own lacks
+	site      mesh.Site
+	elastic   bool
+	cluster   Cluster
+	wished    wish
+	keeper    *naming.Keeper
+	proposer  *succession.Proposer
+	mover     *succession.Mover
+	notes     notes
+	fencedAt  time.Time
+	reachedAt time.Time // since when it has known of the fence, and had a path to every member
 }
 
 func (c *Config) naming(role uint64) naming.Config {
@@ -105,6 +107,7 @@ const (
 	asKeeper
 	asProposer
 	asMover
+	asNoter
 )
 
 // enter takes up a view, with no seal. The secret counts only if the run is new to it.
@@ -123,6 +126,8 @@ func (v *views) enter(cfg *Config, run panel.RunID, secret Secret, view panel.Vi
 		v.signing, v.secret = secret, secret
 	}
 	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced, secret: v.secret}
+	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},
+		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.naming(asNoter).Asker, Number: view.Number}}
 	v.proposer.Rest()
 	v.mover.Rest()
 }
@@ -159,6 +164,9 @@ func (v *views) require(moved panel.View) {
 func (v *views) answered(now time.Time, a *panel.Answer) bool {
 	if v.keeper == nil || !v.genuine(a) {
 		return false
+	}
+	if a.Asker == v.notes.ticket.Asker {
+		return v.notes.answered(a)
 	}
 	v.proposer.Answered(now, a)
 	v.mover.Answered(a)
@@ -301,7 +309,7 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 	if v.keeper == nil {
 		return limit
 	}
-	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline()} {
+	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline(), v.notes.write.due, v.notes.read.due} {
 		if t.After(now) && t.Before(limit) {
 			limit = t
 		}

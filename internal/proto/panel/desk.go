@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -65,10 +66,13 @@ type summary struct {
 	standing Standing
 	stamp    Stamp
 	checks   uint32
+	note     Note
 	copied   []uint64
 }
 
-func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0, e.copied} }
+func (e entry) summary() summary {
+	return summary{e.copy, e.Standing, e.View.Stamp(), 0, Note{}, e.copied}
+}
 
 // chore is one piece of work for the disk.
 type chore struct {
@@ -93,7 +97,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 			d.remember(q.Run, s)
 		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
-		answer.Voter.Copy, answer.Copied = s.copy, s.copied
+		answer.Voter.Copy, answer.Copied, answer.Note = s.copy, s.copied, d.note(q)
 		reply(now, d.signed(now, answer))
 		if !s.stamp.After(q.Stamp) {
 			return
@@ -103,7 +107,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 	var s summary
 	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.get(q.Run).summary() }, done: func(now time.Time) {
 		d.remember(q.Run, s)
-		answer.Checks = d.recent[0][q.Run].checks
+		answer.Checks, answer.Note = d.recent[0][q.Run].checks, d.note(q)
 		reply(now, d.signed(now, answer))
 	}})
 }
@@ -178,7 +182,7 @@ func (d *Desk) recall(id RunID) (s summary, known bool) {
 }
 
 func (d *Desk) remember(id RunID, s summary) {
-	s.checks = max(s.checks, d.recent[0][id].checks)
+	s.checks, s.note = max(s.checks, d.recent[0][id].checks), cmp.Or(d.recent[0][id].note, d.recent[1][id].note)
 	if len(d.recent[0]) >= remembered {
 		d.recent = [2]map[RunID]summary{{}, d.recent[0]}
 	}

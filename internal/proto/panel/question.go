@@ -60,6 +60,7 @@ type Question struct {
 	After     RunID     // for Look and Claim: only runs whose ids are higher
 	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
 	Wills     WillRange `since:"3"` // for Read: those that it wants from the archive
+	Note      Note      `since:"3"` // for Check: what the relay is to add to its own
 }
 
 // IsFor reports whether a relay is asked.
@@ -113,6 +114,7 @@ type Answer struct {
 	Copied []uint64    `since:"3" most:"8"`
 	Unread bool        `since:"3"` // see ErrUnread
 	Wills  []mesh.Will `since:"3" most:"256"`
+	Note   Note        `since:"3"` // if the question had one
 }
 
 // These are the tags on Answer.Records, Answer.Sources and Answer.Copied.

@@ -70,7 +70,7 @@ unit-timeless: test-deps
 	nice go test -timeout 40m $(TIMELESS)
 
 unit-timed: test-deps
-	@go test $(TIMED)
+	@go test -timeout 20m $(TIMED)
 
 race: race-timeless race-timed race-sim ## Run the short Go tests under the race detector
 

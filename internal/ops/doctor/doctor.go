@@ -21,6 +21,7 @@ import (
 	"github.com/braid-net/braid/internal/ops/watch"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
 )
 
 // Verdict is how a check came out.
@@ -62,25 +63,29 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 	if node.StepLog != "" {
 		findings = append(findings, stepLog(node.StepLog))
 	}
-	return slices.Concat(findings, obstacles(ctx, node), reach(ctx, node), cluster(ctx, node))
+	findings = slices.Concat(findings, obstacles(ctx, node), reach(ctx, node))
+	if slices.ContainsFunc(findings, func(f Finding) bool { return f.Check == "reach "+node.Site && f.Verdict == Fail }) {
+		return findings
+	}
+	return append(findings, cluster(ctx, node)...)
 }
 
-// lookTime is how long the site's relays have to send a table: two of their idle periods, and a handshake.
-const lookTime = 2 * time.Second
+// callTime is how long other sites have to call this one: two of their idle periods, and a handshake.
+const callTime = 2 * time.Second
 
 // cluster passes on what the running cluster says is wrong with it. That is only
 // a warning here, since this node may be able to work all the same, unless its site cannot be called.
 func cluster(ctx context.Context, node *config.Node) []Finding {
 	watcher := watch.Attach(node, nil, slog.New(slog.DiscardHandler))
 	defer watcher.Close()
-	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
 	defer cancel()
 	sight := watcher.Await(ctx)
-	for ; sight.Uncalled() && ctx.Err() == nil; sight = watcher.Look() { // the others may only just have begun to call
-		time.Sleep(lookTime / 20)
+	for began := time.Now(); sight.Uncalled() && time.Since(began) < callTime; sight = watcher.Look() { // the others may only just have begun to call
+		time.Sleep(callTime / 20)
 	}
 	if sight.Blind() {
-		return nil // reach has said why
+		return []Finding{{"cluster", Warn, "this site's relays answer, but have not said how the cluster is", "run braid status, and check their load and their logs"}}
 	}
 	var findings []Finding
 	for _, p := range sight.Snapshot().Problems {

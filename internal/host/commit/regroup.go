@@ -24,17 +24,30 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 	}
 	if d.site.sealed { // as it was when the agenda was drawn up
 		v.propose(a.now, func() (panel.View, bool) {
-			r, ok := g.successor(a)
+			r, ok := g.successor(a, func() testimony { return d.readNotes(a) })
 			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
 				return panel.View{}, false
 			}
-			return v.successor(r.draft(), func(site mesh.Site) *viewNews {
+			return v.successor(e.cfg.marked(r.draft()), func(site mesh.Site) *viewNews {
 				seat, _ := r.seatOf(site)
 				return e.newsFrom(seat.Hosts[0])
 			})
 		})
 	}
 	return v.proposer.Chosen()
+}
+
+// readNotes asks the voters of the members that have not sealed, if the step cannot end without that.
+func (d *delegate) readNotes(a *assembly) testimony {
+	if !a.outnumbered() {
+		return unread
+	}
+	unsealed := a.where(func(m attendee) bool { return !m.sealed })
+	said := d.host.views.readNotes(a.now, unsealed&^a.audible, d.host.Commits())
+	if unsealed&a.audible != 0 {
+		return min(said, unread)
+	}
+	return said
 }
 
 func (d *delegate) memberNews(a *assembly) func(mesh.Site) *viewNews {
@@ -74,26 +87,30 @@ func (g *agenda) wish(a *assembly) wish {
 }
 
 // successor returns the next view's first record, once the seals allow.
-func (g *agenda) successor(a *assembly) (record, bool) {
+func (g *agenda) successor(a *assembly, notes func() testimony) (record, bool) {
 	var s seals[ruling]
 	for _, m := range a.members {
 		if m.sealed {
-			s.add(&m.acceptor, m.hasVoted)
+			s.add(m.seat.Site(), &m.acceptor, m.hasVoted)
 		}
 	}
 	r := *a.record
 	if g.unripe && !g.reseats() {
 		return r, false
 	}
-	switch s.settle(len(a.members)) {
+	switch settled := s.settle(len(a.members), notes); settled {
 	case unknown:
 		return r, false
-	case abandoned:
+	case abandoned, noted:
 		if !a.outnumbered() || !(g.reseats() || g.due()) { // those may keep their seats while a survivor is mended
 			return r, false
 		}
+		f := Fault{a.gone.Sites()[0], TooFew, "most of the members have restarted"}
+		if settled == noted {
+			return r.ruled(ruling{kept: r.kept}).abandoned(f).reseated(g.leave&a.resigned(), nil), true
+		}
 		r.kept = g.kept
-		return r.abandoned(Fault{a.gone.Sites()[0], TooFew, "most of the members have restarted"}).reseated(g.leave, g.enter), true
+		return r.abandoned(f).reseated(g.leave, g.enter), true
 	case decided:
 		r = r.ruled(s.latest.value)
 	case undecided:
@@ -139,8 +156,9 @@ func (e *Elastic) learn(run panel.RunID, secret Secret, whole panel.View) bool {
 func (e *Elastic) follow(n *notice) {
 	v := &e.views
 	switch {
-	case n.record.round <= e.record.round || (e.Knows() && n.run != v.run) || n.stamp.View < v.stamp.View:
-	case n.stamp.View == v.stamp.View:
+	case n.record.round <= e.record.round || (n.run == v.run && n.stamp.View < v.stamp.View):
+	case e.Knows() && n.run != v.run && (n.record.job != e.record.job || !Jumps(e.record.round, n.record.round)): // it is no revival
+	case n.sameView(&v.viewNews):
 		e.adopt(n.record)
 	case n.whole != nil:
 		v.enter(&e.cfg.Config, n.run, n.secret, *n.whole)
@@ -158,9 +176,9 @@ func (e *Elastic) heedFence() {
 	case e.standing.seat == 0 || e.site.team != e.standing.seat:
 		now := e.post.now
 		if slices.ContainsFunc(e.record.seats, func(s Seat) bool { return !e.cfg.Cluster.Reaches(s.Site()) }) {
-			e.reachedAt = now
+			e.views.reachedAt = now
 		}
-		if now.Sub(firstTime(&e.views.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.reachedAt, now)) >= askTime {
+		if now.Sub(firstTime(&e.views.fencedAt, now)) >= keepTime || now.Sub(firstTime(&e.views.reachedAt, now)) >= askTime {
 			e.failure = second
 		}
 	default:

@@ -19,6 +19,8 @@ const (
 	keyPulled     = "p" // a mesh.SiteSet: see Answer.Pulled
 	keyEnds       = "e" // a number: see Pull.Ends
 	keyWills      = "w" // a list of mesh.Will
+	keyOldWill    = "o" // commits, seal: a mesh.Will
+	keyUnmet      = "u" // a list of Address: see elders.go
 	keyRun        = "r" // id: an entry, or for a finished run the one byte of its standing, and wasElastic
 	keyOfName     = "n" // name, id: nothing; one for each unfinished run
 	keyOfDelegate = "d" // site, host, process, id: nothing; one for each of its delegates at this relay's site
@@ -30,6 +32,7 @@ const wasElastic = 1 << 7
 type entry struct {
 	copy   uint64
 	Record `wire:"message"`
+	copied []uint64 `since:"3"` // see Answer.Copied
 }
 
 // index reads and writes runs in one transaction, at a relay of one site.

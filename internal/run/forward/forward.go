@@ -203,6 +203,8 @@ func (f *Forwarder) carry(program *socket, tunnel config.Tunnel) error {
 	program.rescue()    // its end may be behind a full buffer
 	if program.owed() { // one that has not ended learns of this by the reset
 		f.lose(err)
+	} else if program.stranded {
+		f.lose(errStranded)
 	} else if !program.hasEnded() && program.cutMayLose(f.finishing, errors.Is(err, errProgramGone)) {
 		f.lose(errUnsure)
 	}

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
@@ -68,5 +70,27 @@ func TestSipsKeepAClosedSocketAliveUntilAllOfItIsTaken(t *testing.T) {
 	}
 	if got, err := io.Copy(io.Discard, readerFunc(s.Read)); err != nil || int(got) != written || s.allRescued.Load() != 0 {
 		t.Errorf("it has %d bytes of %d, and then %v; %d still count as held", got, written, err, s.allRescued.Load())
+	}
+}
+
+func TestAClosedUploadThatThereWasNoMemoryForIsNotLostInSilence(t *testing.T) {
+	t.Parallel()
+	host, _ := twoHosts(t)
+	near := must(Start(host, config.Forward{}, quiet))
+	defer near.Close()
+	near.rescued.Store(mostRescued)
+	entrance := must(listen(t.Context(), "127.0.0.1:0"))
+	defer entrance.Close()
+	client := must(net.Dial("tcp", entrance.Addr().String()))
+	program := near.adopt(must(entrance.Accept()).(*net.TCPConn))
+	program.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second})
+	client.SetWriteDeadline(time.Now().Add(lookEvery))
+	client.Write(make([]byte, mostDrained))
+	rawio.Control(client, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
+	client.Close()
+	program.rescue()
+	near.carry(program, config.Tunnel{Via: "east/1", To: "127.0.0.1:1"}) // which has no forwarder
+	if err := near.Finish(t.Context()); !errors.Is(err, errStranded) {
+		t.Errorf("the forwarder ends with %v", err)
 	}
 }

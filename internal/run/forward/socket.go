@@ -64,6 +64,7 @@ type socket struct {
 
 	rescued    int64         // bytes; see rescue
 	allRescued *atomic.Int64 // the same, of all the forwarder's connections
+	stranded   bool          // the program has closed, and there was no memory for its data
 	blocked    time.Time     // since when nothing has been taken from the kernel; see sip
 }
 
@@ -79,12 +80,15 @@ const (
 func (s *socket) rescue() { s.rescueAt(time.Now(), orphaned) }
 
 func (s *socket) rescueAt(now time.Time, orphaned func(*net.TCPConn) (is, known bool)) {
-	if s.outcome != nil || s.allRescued.Load() >= mostRescued || !s.open() {
+	if s.outcome != nil || !s.open() {
 		return
 	}
-	if closed, known := orphaned(s.TCPConn); closed {
+	switch closed, known := orphaned(s.TCPConn); {
+	case closed && s.allRescued.Load() >= mostRescued:
+		s.stranded = true
+	case closed:
 		s.keep(s.TCPConn)
-	} else if !known {
+	case !known:
 		s.sip(now)
 	}
 }

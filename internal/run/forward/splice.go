@@ -26,6 +26,7 @@ var (
 	errPeerGone = errors.New("the other program's connection is gone")
 	errStopping = errors.New("the forwarder is stopping")
 	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
+	errStranded = errors.New("its program had closed, and the memory for such data was full")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 
@@ -93,6 +94,9 @@ func (s *splice) send() {
 	left := s.socket.unreadable.Load() && !errors.Is(err, net.ErrClosed) // it was not cut from this side
 	if err != nil && s.socket.cutMayLose(s.finishing, left) {
 		s.lose(errUnsure)
+	}
+	if err != nil && s.socket.stranded && s.socket.outcome != io.EOF {
+		s.lose(errStranded)
 	}
 	if errors.Is(err, errStopping) {
 		if s.socket.unsure {

@@ -50,8 +50,14 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	if lanes.working == 0 {
 		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, 0
 	}
+	// Lanes that the kernel paces are taken to carry as much as the others.
+	payload := lanes.payload * float64(lanes.active) / float64(max(lanes.paced, 1))
 	if r.lead.links[to] == nil {
-		r.lead.links[to] = rate.NewLink(last, &r.lead.budget)
+		known := last
+		if lanes.paced > 0 {
+			known = rate.Gross(last, payload)
+		}
+		r.lead.links[to] = rate.NewLink(known, &r.lead.budget)
 	}
 	control := r.lead.links[to]
 	if r.lead.work == 0 && !r.site.busy {
@@ -62,8 +68,7 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
-		// Lanes that the kernel paces are taken to carry as much as the others.
-		link = control.Describe(lanes.payload * float64(lanes.active) / float64(lanes.paced))
+		link = control.Describe(payload)
 	} else {
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
 		link = control.Describe(1)

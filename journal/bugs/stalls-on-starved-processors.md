@@ -7,7 +7,7 @@ made none for 60 s, two of them before any fault. Steps of `herd.json` once took
 
 **Found by** [the check of the speed work](../check-of-speed-work.md), find 9; [the last check](../last-check.md), find 3; and [the work on lanes](../lanes.md).
 
-**Cause.** Not found. Part of `herd`'s may have been [chunks that ignored the plan](queued-chunks-ignore-the-plan.md), which gave steps of 28 s.
+**Cause.** Not found for the hub. Where all machines are starved, [each change of lead shrank the links](new-lead-shrinks-its-links.md), which stopped steps in the simulator and is fixed. Part of `herd`'s may have been [chunks that ignored the plan](queued-chunks-ignore-the-plan.md), which gave steps of 28 s.
 
 **Tried in vain** to show the first in the simulator, on a star of five whose hub is stopped likewise.
 

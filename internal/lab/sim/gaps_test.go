@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -62,4 +63,31 @@ func TestControlMessagesLeaveALinkThatCrawlsForAWideDetour(t *testing.T) {
 	s.wait(30 * time.Second)
 	streams, commits := traffic.claims[0].count(), traffic.claims[1].count()
 	s.expect(streams > 3000 && commits > 4, "%d streams have ended, and %d steps", streams, commits)
+}
+
+// Relays that stall for so long take each other for dead, so a site's lead changes every second or so.
+func TestStarvedMachinesKeepTheirLinksCapacity(t *testing.T) {
+	heavy(t)
+	s := begin(t, cluster(3, 2, 2))
+	from, j := s.hostAt[0][0], s.train(256<<10, training{})
+	s.oneWay(from, s.hostAt[1][0], endless)
+	s.wait(3 * time.Second)
+	var stall func(p *process)
+	stall = func(p *process) {
+		p.paused = true
+		s.after(seconds(0.2*s.rand.ExpFloat64()), func() {
+			s.wake(p)
+			s.after(3*time.Millisecond, func() { stall(p) })
+		})
+	}
+	for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole), s.live(controllerRole)) {
+		stall(p)
+	}
+	s.wait(2 * time.Minute)
+	before, most := j.commits, 0.0
+	for range 60 {
+		s.wait(time.Second)
+		most = max(most, from.process.host.core.Access.Table[0].Links[1].Capacity)
+	}
+	s.expect(j.commits > before+1 && most > 1e6, "in the third minute %d steps committed, and the link was believed to carry at most %.0f bytes a second", j.commits-before, most)
 }

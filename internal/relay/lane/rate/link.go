@@ -499,3 +499,10 @@ func (l *Link) Describe(payload float64) mesh.Link {
 	}
 	return link
 }
+
+// Gross undoes what a new link's Describe does to the rates. Otherwise each change of lead would take the packets' headers off again.
+func Gross(link mesh.Link, payload float64) mesh.Link {
+	yield := cmp.Or(payload, 1) * (1 - firstLoss)
+	link.Capacity, link.Whole = link.Capacity/yield, link.Whole/yield
+	return link
+}

@@ -17,3 +17,7 @@ So all of them together take at most an eighth of the host's network, or one que
 **Cost.** At a site of two relays whose hosts are all slow, a relay with a slow network is found later.
 
 **Test.** `TestAHostWhoseOwnNetworkIsFullStillSendsChunks`, `TestShareSeeds`. The full-size machines were not run again.
+
+**The fix brought a bug.** A relay with a slow network no longer filled that with questions to its host, so it took itself for fit, and accused its healthy sibling, whose answers waited behind padded questions.
+Two that accuse each other are both used. Now a relay that stands accused, and whose own network has a queue, accuses nobody of lateness.
+`TestALeadTooSlowEvenForItsCheckupsIsReplaced` failed in 8 worlds of 16 without that, and fails in 1 of 24 with it, which was not looked into.

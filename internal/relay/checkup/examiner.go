@@ -152,11 +152,12 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	if own.Vitals.Stall >= crowdedStall {
 		e.stalledAt = now
 	}
-	doubtful := own.Sick
+	// Small questions may pass a slow network quickly, but for a sibling's answers, which wait behind its padded ones.
+	doubtful, knownSlow := own.Sick, own.Sick && !e.Clear()
 	for _, p := range e.patients {
 		e.judgeOverdue(now, p)
 		// An examiner may have been stopped between reading two answers, or have lost or queued a question.
-		if own.Vitals.Stall >= starvedStall || own.Vitals.Loss > accusedLoss || e.first > fitWithin {
+		if own.Vitals.Stall >= starvedStall || own.Vitals.Loss > accusedLoss || e.first > fitWithin || knownSlow {
 			p.late, p.slow = 0, 0
 		}
 		p.review(now, elapsed, own.Vitals)

@@ -17,7 +17,7 @@ With 40,000 tiny ones the first step took twice as long as on 0.2.0.
 
 **Second fix.** The sender no longer guesses. A receiver that is full defers a chunk, and asks for it by its packet's number when the operation begins, when it never can, or when memory comes free.
 So a chunk that cannot be taken crosses once, and then costs nothing. Backoffs remain for other refusals and for peers of protocol 2, and are found in a map.
-The 8 s had [another cause](large-step-starves-another-job.md).
+The 8 s had [another cause](large-step-starves-another-job.md). On real processes the slowest sum now takes 0.2 s beside the 100 gathers, and 0.9 s beside 40,000 of 3 kB, where 0.2.0 aborted a step.
 
 **Cost.** Protocol 3 has a new packet, *want*, and a third answer in an acknowledgement. A receiver keeps up to a million tickets, and refuses beyond that.
 

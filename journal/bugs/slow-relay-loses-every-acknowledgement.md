@@ -11,6 +11,6 @@ For the slow host, the table states no queue of over 6.5 s, so chunks timed out 
 
 **Cost.** A chunk that is really lost on its way to a host that is 6.5 s behind is sent again after a minute, and not 18 s, unless that host catches up first.
 
-**Test.** `TestAStreamKeepsMovingThroughASitesOnlyRelayWhenThatIsSlow`, `TestAStreamKeepsMovingToAHostThatIsAMinuteBehind`. The gaps are now 7 and 12 s.
+**Test.** `TestAStreamKeepsMovingThroughASitesOnlyRelayWhenThatIsSlow`, `TestAStreamKeepsMovingToAHostThatIsAMinuteBehind`. The gaps are now 7 and 12 s. The first case showed in 1 world of 16 before [a slow peer kept its window](slow-hosts-queue-refills.md), and then in the test's own. It now shows in none of 16.
 
 **Left.** The slow relay's lane still goes down and up. The simulator's slow networks carry a chunk in one piece, which makes that more regular than a real one would.

@@ -101,6 +101,8 @@ func TestASettingThatKeepsANodeFromStartingIsNamed(t *testing.T) {
 		{pki.Host, "offer: [{name: models, path: ~/models}]", "offer models", Fail},
 		{pki.Host, "offer: [{name: models, path: .}]", "offer models", ""},
 		{pki.Host, "socket: run/agent.sock", "socket", Warn},
+		{pki.Host, "socket: cluster.yaml", "socket", Warn},
+		{pki.Host, "socket: " + strings.Repeat("s", 108), "socket", Warn},
 		{pki.Host, "socket: other.sock", "socket", ""},
 		{pki.Relay, "admin: " + taken.Addr().String(), "admin port", Fail},
 		{pki.Relay, "admin: 127.0.0.1:0", "admin port", ""},

@@ -3,11 +3,13 @@ package doctor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -27,11 +29,22 @@ func obstacles(ctx context.Context, node *config.Node) (findings []Finding) {
 		findings = append(findings, Finding{"offer " + offer.Name, failUnless(errors.Is(err, fs.ErrPermission)), err.Error(),
 			"make that folder for the agent's user, or correct its path, in which ~ is not expanded"})
 	}
-	if _, err := os.Stat(filepath.Dir(node.Socket)); node.Role == pki.Host && err != nil {
+	if err := checkSocket(node.Socket); node.Role == pki.Host && err != nil {
 		findings = append(findings, Finding{"socket", Warn, err.Error(), "make that folder, correct socket, or give the agent --socket"})
 	}
-	if err := checkAdmin(ctx, node); err != nil {
-		findings = append(findings, Finding{"admin port", failUnless(node.Role == pki.Host), err.Error(), "stop whatever has that port, or give this node another admin address"})
+	addresses := []string{node.Admin}
+	for _, tunnel := range node.Forward.Tunnels {
+		addresses = append(addresses, tunnel.Listen)
+	}
+	running := sync.OnceValue(func() bool { return mayBeRunning(ctx, node) })
+	for i, err := range bindAll(addresses) {
+		switch {
+		case err == nil, errors.Is(err, unix.EADDRINUSE) && running():
+		case i == 0:
+			findings = append(findings, Finding{"admin port", failUnless(node.Role == pki.Host), err.Error(), "stop whatever has that port, or give this node another admin address"})
+		default:
+			findings = append(findings, Finding{"tunnel port", failUnless(errors.Is(err, fs.ErrPermission)), err.Error(), "stop whatever has that port, or change the tunnel's listen"})
+		}
 	}
 	return findings
 }
@@ -43,18 +56,33 @@ func failUnless(mayWork bool) Verdict {
 	return Fail
 }
 
-func checkAdmin(ctx context.Context, node *config.Node) error {
-	if node.Admin == "" {
-		return nil
+func checkSocket(path string) error {
+	if len(path) >= len(unix.RawSockaddrUnix{}.Path) {
+		return fmt.Errorf("%s is too long for a socket's path", path)
 	}
-	listener, err := net.Listen("tcp", node.Admin)
-	if err == nil {
-		return listener.Close()
-	}
-	if errors.Is(err, unix.EADDRINUSE) && mayBeRunning(ctx, node) {
-		return nil
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(path))
+	} else if err == nil && info.Mode().Type() != fs.ModeSocket {
+		return fmt.Errorf("%s exists, and is no socket", path)
 	}
 	return err
+}
+
+// bindAll holds all the addresses that are not empty at once, as the node would.
+func bindAll(addresses []string) []error {
+	failures := make([]error, len(addresses))
+	for i, address := range addresses {
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			defer listener.Close()
+		}
+		failures[i] = err
+	}
+	return failures
 }
 
 func mayBeRunning(ctx context.Context, node *config.Node) bool {

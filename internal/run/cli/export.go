@@ -74,7 +74,13 @@ func foldersToExport(dir, site string, roleNames []string) ([]config.NodeFolder,
 			warnKeyless(id)
 		}
 	}
-	return store.Export(site, roles)
+	folders, err := store.Export(site, roles)
+	for _, folder := range folders {
+		if time.Until(folder.Expiry) < config.ExpiryWarning {
+			slog.Warn("a certificate expires soon, and will replace any that its machine has", "node", folder.Name, "fix", "run braid cert renew --all, and export again")
+		}
+	}
+	return folders, err
 }
 
 func warnKeyless(id pki.Identity) {

@@ -16,13 +16,14 @@ const siteIDsName = "site-ids.yaml"
 
 // nextEdition fills in c's site IDs and revision from what was published last, which
 // may be nil, and returns every ID that has ever been given.
+// The revision is never below c's own: nodes may have that, and relays may keep runs that need it.
 func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 	given, err := readSiteIDs(filepath.Join(folder, siteIDsName))
 	if err != nil {
 		return given, err
 	}
 	if last == nil {
-		c.Revision = 1
+		c.Revision = max(c.Revision, 1)
 		return given, c.numberSites(&given)
 	}
 	for id, site := range last.AllSites() {
@@ -34,7 +35,7 @@ func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 	if conflict := new(last.Numbering()).Conflict(new(c.Numbering())); conflict != "" {
 		return given, fmt.Errorf("sites: %s as before, so running nodes would refuse this file; give the new site another id, or first publish a file without the old one", conflict)
 	}
-	c.Revision = last.Revision
+	c.Revision = max(c.Revision, last.Revision)
 	if !reflect.DeepEqual(c, last) {
 		c.Revision++
 	}

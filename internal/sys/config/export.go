@@ -8,14 +8,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // NodeFolder is all that one node is given.
 type NodeFolder struct {
-	Name  string
-	Files map[string][]byte
+	Name   string
+	Files  map[string][]byte
+	Expiry time.Time // of its certificate
 }
 
 // Export returns the folders of a site's nodes that have one of the roles. They
@@ -39,6 +41,10 @@ func (s *Store) Export(site string, roles []pki.Role) ([]NodeFolder, error) {
 		folder, err := s.readFolder(id)
 		if err != nil {
 			return nil, fmt.Errorf("%w; restore the folder, or run braid cert revoke %v and then braid cert issue %[2]v", err, id)
+		}
+		folder.Expiry = status.Expiry
+		if time.Now().After(folder.Expiry) { // its machine may have a good one, if this directory is a backup
+			return nil, fmt.Errorf("the certificate of %v has expired, so it could not start; run braid cert renew --all first", id)
 		}
 		folders = append(folders, folder)
 	}

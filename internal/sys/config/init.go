@@ -117,7 +117,7 @@ func createAuthority(cluster, dir string) error {
 	entries, _ := os.ReadDir(dir) // if it cannot be read, what follows says so
 	for _, entry := range entries {
 		if !missing(filepath.Join(dir, entry.Name(), nodeName)) {
-			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)
+			return fmt.Errorf("%s has nodes but no %s; restore that folder, or give braid init a node's cluster.yaml and an empty directory", dir, folder)
 		}
 	}
 	if err := MakeFolder(filepath.Join(folder, issuedFolder)); err != nil {

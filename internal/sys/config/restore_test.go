@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/braid-net/braid/internal/sys/pki"
 )
@@ -145,4 +147,29 @@ func TestARestoredAuthorityRevokesANodeThatItHasNeverHeardOf(t *testing.T) {
 	unrecorded := presented(s, added)
 	wantError(t, restore().Revoke(added), "revoked all the same")
 	wantError(t, must(LoadNode(NodeFile(s.dir, eastRelay))).Credentials.Check(unrecorded), "revoked")
+}
+
+func TestRevisionsGoOnFromThatOfTheFileThatIsGiven(t *testing.T) {
+	sent := testCluster()
+	sent.Revision = 4
+	for dir, want := range map[string]uint32{t.TempDir(): 4, testStore(t).dir: 5} { // a new authority, and one that was restored
+		check(t, Init(sent, dir))
+		check(t, Init(sent, dir))
+		if got := must(OpenStore(dir)).Cluster().Revision; got != want {
+			t.Errorf("the revision is %d, not %d", got, want)
+		}
+	}
+}
+
+func TestARestoredDirectoryExportsNoExpiredCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := testStore(t)
+		restore := backUp(t, s, s.dir)
+		time.Sleep(pki.DefaultLifetime + time.Hour)
+		s = restore()
+		_, err := s.Export("east", []pki.Role{pki.Host})
+		wantError(t, err, "braid cert renew")
+		check(t, errors.Join(s.Renew(eastHost, pki.DefaultLifetime), s.Renew(otherHost, pki.DefaultLifetime)))
+		must(s.Export("east", []pki.Role{pki.Host}))
+	})
 }

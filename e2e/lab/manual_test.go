@@ -153,7 +153,7 @@ func TestDoctorFailsAHostWhoseTunnelsPortIsTaken(t *testing.T) {
 	}
 	o.background("host/a/0", binary, "agent", "--config", filepath.Join(o.first.Dir, "host-a-0", "node.yaml"))
 	eventually(t, "the tunnel is open", func() bool {
-		_, err := o.try("exec", "host/a/0", "--", "bash", "-c", ": </dev/tcp/127.0.0.1/8080")
+		_, err := o.try("exec", "host/a/0", "--", "grep", ":1F90 ", "/proc/net/tcp") // 8080
 		return err == nil
 	})
 	eventually(t, "doctor passes a host whose own agent has the port", func() bool {

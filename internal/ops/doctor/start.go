@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -90,8 +91,12 @@ func mayBeRunning(ctx context.Context, node *config.Node) bool {
 	case pki.Relay:
 		return !canBind(node.Listen)
 	case pki.Host:
-		answers := claim(ctx, node)
-		return !slices.Contains(answers, nil) || errors.Is(errors.Join(answers...), secure.ErrTaken)
+		for deadline := time.Now().Add(claimTime); time.Now().Before(deadline); time.Sleep(claimPause) { // relays may not have heard of one that has just started
+			if answers := claim(ctx, node); !slices.Contains(answers, nil) || errors.Is(errors.Join(answers...), secure.ErrTaken) {
+				return true
+			}
+		}
+		return false
 	}
 	return true
 }

@@ -127,7 +127,7 @@ func TestAJobIsLaunchedAgainUnderANewAuthority(t *testing.T) {
 
 			o.shell(`mv braid-cluster leaked; braid init leaked/ca/cluster.yaml
 				cd leaked; cp --parents */node.yaml ca/site-ids.yaml ../braid-cluster`)
-			restart := o.strike(scenario.Kill, "site/a", "site/b") // so the relays keep an unfinished run
+			restart := o.strike(scenario.PowerLoss, "site/a", "site/b") // so the relays keep an unfinished run
 			for _, trainer := range old {
 				trainer.signal(syscall.SIGKILL)
 			}

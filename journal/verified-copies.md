@@ -43,6 +43,7 @@ Three checks in a row found a path that came to mean something else between two 
   If one of those is moved out of reach, or is in an overlay's lower layer, the copy fails and its old files are kept apart.
 - After the syncs, one check goes from the offered path down to every folder. A move that comes later is a move of a finished copy.
 - A lone file keeps the old one by a hard link, or else by `RENAME_EXCHANGE`. With neither it takes a whole merge, so its name is free for a moment.
+- At first only some errors counted as a refusal to link. That failed every merge on an rclone mount, which answers `EIO`.
 - Sending every copy through a merge would be one rule fewer. But a restart would then take apart a new folder that had appeared whole.
 - Recovery has no descriptors, so it searches for a moved folder by its inode number and birth time. With no birth time it does not, since a deleted folder's number is soon used again.
 

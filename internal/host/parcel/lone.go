@@ -61,7 +61,7 @@ func (m *merge) replaceSparing(from, spare string, in disk, name string) (named 
 		err = between(m.disk, from, in, name, replace)
 		return err == nil, err
 	}
-	if !isLinkRefused(err) {
+	if !errors.Is(err, errNoLink) {
 		return false, err
 	}
 	if err := m.rename(from, spare); err != nil {

@@ -28,7 +28,8 @@ func newMovingBench(t *testing.T, seed uint64) (*bench, *filetree.Mover) {
 	b.target, b.to = world+"/"+filetree.Offered, filetree.Destination
 	b.root = must(os.OpenRoot(b.target))
 	if r.IntN(3) == 0 {
-		linkat = func(int, string, int, string, int) error { return unix.EPERM }
+		refusal := []error{unix.EPERM, unix.EIO}[seed%2] // rclone gives the second
+		linkat = func(int, string, int, string, int) error { return refusal }
 		t.Cleanup(func() { linkat = unix.Linkat })
 	}
 	return b, mover

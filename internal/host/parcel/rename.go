@@ -3,7 +3,6 @@ package parcel
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"os"
 	"path"
 
@@ -30,13 +29,15 @@ func between(source disk, from string, target disk, to string, do move) error {
 	})
 }
 
-func link(source int, from string, target int, to string) error {
-	return linkat(source, from, target, to, 0)
-}
+// errNoLink stands for the many errors with which a link is refused: for a folder, for another user's file, or where there are no hard links.
+var errNoLink = errors.New("no hard link can be made")
 
-// isLinkRefused reports whether link failed as it does for a folder, for another user's file, or where there are no hard links.
-func isLinkRefused(err error) bool {
-	return err != nil && (ifSupported(err) == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EMLINK) || errors.Is(err, unix.EXDEV))
+func link(source int, from string, target int, to string) error {
+	err := linkat(source, from, target, to, 0)
+	if err == nil || err == unix.EEXIST || err == unix.ENOENT || err == unix.EINTR {
+		return err
+	}
+	return errNoLink
 }
 
 func exchange(source int, from string, target int, to string) error {
@@ -53,11 +54,11 @@ func renameIfFree(source int, from string, target int, to string) error {
 	switch err := link(source, from, target, to); {
 	case err == nil:
 		return unix.Unlinkat(source, from, 0)
-	case !isLinkRefused(err):
+	case err != errNoLink:
 		return finishLink(source, from, target, to, err)
 	}
 	if err := unix.Fstatat(target, to, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != unix.ENOENT {
-		return cmp.Or(err, fs.ErrExist)
+		return finishLink(source, from, target, to, cmp.Or[error](err, unix.EEXIST))
 	}
 	return replace(source, from, target, to)
 }

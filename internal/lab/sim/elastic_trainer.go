@@ -12,6 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // closeTime is how long a host that leaves waits for the others to know, as in the root package.
@@ -28,10 +29,13 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
-	history  uint64 // its state: a hash of every commit applied
-	attempt  *elasticAttempt
-	behindAt time.Duration // when it began to catch up; zero unless it is
-	together int           // steps committed with every site since the faults ended
+	oldSeats []panel.Seat // of the views and claims that disks had when it began
+
+	history   uint64 // its state: a hash of every commit applied
+	attempt   *elasticAttempt
+	behindAt  time.Duration // when it began to catch up; zero unless it is
+	fetchedAt time.Duration // and when it last did
+	together  int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -54,6 +58,9 @@ type elasticAttempt struct {
 func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	t := &elasticTrainer{process: p, job: j, place: slices.Index(j.posts[p.site], p.machine)}
 	t.task = task{host: p.host, do: t.work}
+	for _, v := range j.world.viewsOnDisks(j.configFor(p.machine)) {
+		t.oldSeats = append(t.oldSeats, v.Seats...)
+	}
 	var err error
 	t.core, err = p.host.core.Collectives.Join(p.now(), j.configFor(p.machine))
 	if err != nil {
@@ -157,7 +164,7 @@ func (t *elasticTrainer) catchUp() {
 		return
 	}
 	t.job.witnessFetch(t)
-	t.behindAt = 0
+	t.behindAt, t.fetchedAt = 0, t.world.now
 	commits := t.elastic.Applied()
 	t.world.logf("%v has the state after %d commits", t.process, commits)
 	if commits > uint64(len(t.past.commits)) {

@@ -16,14 +16,14 @@ const siteIDsName = "site-ids.yaml"
 
 // nextEdition fills in c's site IDs and revision from what was published last, which
 // may be nil, and returns every ID that has ever been given.
-// The revision is never below c's own: nodes may have that, and relays may keep runs that need it.
+// The revision is never below c's own.
 func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 	given, err := readSiteIDs(filepath.Join(folder, siteIDsName))
 	if err != nil {
 		return given, err
 	}
 	if last == nil {
-		c.Revision = max(c.Revision, 1)
+		c.Revision = max(c.Revision, 1) // under a new authority, relays still have runs that name the old one's revisions
 		return given, c.numberSites(&given)
 	}
 	for id, site := range last.AllSites() {

@@ -194,6 +194,7 @@ class Elastic:
         self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo()
         self._attempt: Attempt | None = None
         self._behind = job.behind
+        self._is_intact = False  # this rank was excluded from its last step, and still has the state after job.commits
         self._closed_at = -1  # the last iteration whose closing steps are over
         self._cut_short_at = -1  # the last at which another site went on instead
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
@@ -435,6 +436,7 @@ class Elastic:
             raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
         attempt.committed, attempt.members = job.commits == commits + 1 and not self._behind, job.members
         if not attempt.committed:
+            self._is_intact = job.behind and job.commits == commits and not self._replica.lasting_change()
             self._put_back()
             self._note_failure(error)
             # The others may be in the closing steps of an epoch that its script is past, or has not left.
@@ -552,6 +554,9 @@ class Elastic:
 
     def _catch_up(self) -> None:
         job = self._job
+        if self._is_intact and job.state_wanted:  # as a reserve, in case the members lose theirs
+            self._share()
+        self._is_intact = False
         part = self._fetch_state()
         self._behind = len(self._site.exchange(job.commits)) > 1
         if self._behind:
@@ -674,6 +679,7 @@ class Elastic:
             except _FAILURES as failure:
                 error = failure
             error = self._settle(error)
+            self._is_intact = job.behind and job.commits == commits
             if self._site.exchange(_BEHIND if self._behind else job.commits) not in ({commits}, {commits + 1}):
                 return False
             if job.commits > commits:

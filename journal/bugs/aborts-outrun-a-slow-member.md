@@ -6,8 +6,10 @@
 
 **Cause.** One host can abort a step whose root is no member. Only a retry for a root that had kept its state was made to wait.
 
-**Fix.** A retry for any absent root waits for half of the patience, with a grace or without.
+**Fix.** A retry for any absent root waits for half of the patience, with a grace or without, and until every host of every member has begun it. So no member is more than one such abort behind.
 
-**What is left.** A member that takes longer than that over each try, where another takes no time, still falls behind while the root is away.
+**Not enough.** The wait alone. A member that took longer than that over each try still fell behind.
 
-**Test.** `TestRetriesOfABroadcastFromALostSiteAreFew` in the simulator. `TestASlowMemberKeepsUpWithRetriesOfABroadcast` shows what is left, and is expected to fail.
+**Cost.** A root that must fetch the state gets it one try of the slowest member later.
+
+**Test.** `TestRetriesOfABroadcastFromALostSiteAreFew` and `TestASlowMemberKeepsUpWithRetriesOfABroadcast` in the simulator.

@@ -97,9 +97,12 @@ func (a *assembly) roots() (sites mesh.SiteSet) {
 
 // lostRoot returns why the step must abort, if it waits for a site that is worse than late.
 // Each step waits out the patience anew, or a short silence would leave that site's caller thousands of aborts to be told of.
-// A retry waits a little even for a root that must fetch the state, or the quickest caller would do that to the slowest member.
+// A retry waits a little even for a root that must fetch the state. It also waits for every member's caller, or the slowest would fall ever further behind.
 func (d *delegate) lostRoot(a *assembly) Fault {
 	away := a.roots() &^ a.all
+	if a.where(func(m attendee) bool { return m.stage == unopened }) != 0 {
+		return Fault{}
+	}
 	if lost := away &^ a.record.owed; lost != 0 && !d.openedAt.IsZero() && a.now.Sub(d.openedAt) >= d.host.cfg.quietTime() {
 		return Fault{lost.Sites()[0], Regrouped, "the root of a broadcast is not a member"}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestASlowMemberKeepsUpWithRetriesOfABroadcast(t *testing.T) {
-	known.Issue(t, "aborts-outrun-a-slow-member", "it never came about")
+	t.Parallel()
 	s := begin(t, cluster(4, 1, 1))
 	j, _ := s.trainWithGrace(3, 0, time.Millisecond)
 	restart := s.killSite(3)

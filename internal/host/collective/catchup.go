@@ -32,6 +32,9 @@ type catchUp struct {
 	results []batch           // of the commits that follow the caller's state
 	asked   uint64            // the last commit among them
 	ahead   int
+
+	got   int // bytes of all those, when it last looked
+	sizes struct{ state, result int }
 }
 
 // batch is one blob for each of the host's groups.
@@ -127,12 +130,16 @@ func (c *catchUp) cancel() {
 // advance asks for whatever is needed next.
 func (c *catchUp) advance(now time.Time) {
 	e := c.elastic
+	c.noteProgress(now)
 	switch {
 	case e.seen.member:
 	case !c.loaded:
 		c.fetchState(now)
 	case c.awaitsWhatIsGone():
 		c.giveUp(now)
+	case c.prefersNewerState() && e.ledger.SkipReplay(now):
+		e.leastState = e.ledger.Commits()
+		e.fallBehind(now)
 	default:
 		for c.asked < e.ledger.Commits() && len(c.results) < c.ahead {
 			c.asked++
@@ -141,15 +148,39 @@ func (c *catchUp) advance(now time.Time) {
 	}
 }
 
-// awaitsWhatIsGone reports whether the next step's results have yet to come, and the members no longer keep them.
-func (c *catchUp) awaitsWhatIsGone() bool {
+func (c *catchUp) noteProgress(now time.Time) {
+	got, size, _ := c.state.progress()
+	c.sizes.state = max(c.sizes.state, size)
+	for _, b := range c.results {
+		part, _, _ := b.progress()
+		got += part
+	}
+	if got > c.got {
+		c.elastic.ledger.Fetched(now)
+	}
+	c.got = got
+}
+
+// prefersNewerState reports whether the caller is between two replays, and waits for results that are over twice the state's size in all.
+func (c *catchUp) prefersNewerState() bool {
+	e := c.elastic
+	return c.awaitsResults() && c.due == nil && int(e.ledger.Commits()-e.applied)*c.sizes.result > 2*c.sizes.state
+}
+
+// awaitsResults reports whether the caller has a fetched state, and the next step's results have yet to come.
+func (c *catchUp) awaitsResults() bool {
 	e := c.elastic
 	if c.own || len(c.results) == 0 || e.job.step != nil || e.states != nil {
 		return false
 	}
 	done, _ := c.results[0].result()
-	kept, ok := e.ledger.Kept()
-	return !done && (!ok || kept > e.applied)
+	return !done
+}
+
+// awaitsWhatIsGone reports whether the next step's results have yet to come, and the members no longer keep them.
+func (c *catchUp) awaitsWhatIsGone() bool {
+	kept, ok := c.elastic.ledger.Kept()
+	return c.awaitsResults() && (!ok || kept > c.elastic.applied)
 }
 
 func (c *catchUp) fetchState(now time.Time) {

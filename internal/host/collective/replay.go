@@ -62,6 +62,7 @@ func (c *catchUp) unpack(now time.Time) bool {
 		s.replay[group] = r.Rest()
 		size += len(s.replay[group])
 	}
+	c.sizes.result = size
 	c.due, c.results, c.ahead = s, c.results[1:], min(aheadBytes/size+1, aheadCommits)
 	return true
 }

@@ -35,6 +35,10 @@ func (d *delegate) applicants() (all applicants) {
 		all.wants = max(all.wants, n.standing.wants)
 		ended := n.offer.id == c.ended           // it would be seated and left out again without end
 		ended = ended || n.offer.mends.seat != 0 // its hosts have yet to hear that they have lost their seat
+		// It is skipping its replay. The state that it wants is kept only with an outcome.
+		if e.post.hears(c) && n.outrun && !n.standing.ready && n.standing.wants <= e.record.kept {
+			all.awaited = all.awaited.With(c.host.Site)
+		}
 		if !e.post.hears(c) || n.offer.id == 0 || len(n.voters) == 0 || ended || !n.standing.ready || all.awaited.Has(c.host.Site) {
 			continue
 		}

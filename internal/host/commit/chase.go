@@ -1,6 +1,9 @@
 package commit
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// chaseTime is how long a site's replaying is timed for: several round trips, so that the first result can come.
@@ -11,8 +14,10 @@ const (
 	youngSum = 500 * time.Millisecond
 	// leastGain is how many steps it must replay for each that commits, to be left to draw level alone.
 	leastGain = 1.1
-	// pausePatience is how long the members wait for a replayed step, beyond twice what the last one took.
+	// pausePatience is how long the members wait for a replayed step or a fetched piece, beyond twice what the last step took.
 	pausePatience = 5 * time.Second
+	// longReplay is how long the members would have to pause for results, to make a newer state worth loading.
+	longReplay = 10 * time.Second
 )
 
 // chase is how a delegate follows its own site's replaying, while the members commit more.
@@ -24,6 +29,10 @@ type chase struct {
 	level uint64    // the site's commits
 	moved time.Time // when they last grew
 	took  time.Duration
+	fed   time.Time // when a piece last came to one of its hosts
+
+	skipped  uint64 // the team that has given up its state for a newer one: see SkipReplay
+	skipping bool   // the next has yet to load that
 
 	drewLevel bool   // at some time
 	yieldsTo  uint64 // the round whose sum it lets the members finish
@@ -46,7 +55,42 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 // needsPause reports whether the members should wait. Not for a site that has
 // stopped replaying: if its caller hangs, they would wait for ever.
 func (c *chase) needsPause(now time.Time) bool {
-	return c.outrun && now.Sub(c.moved) < pausePatience+2*c.took
+	return c.outrun && now.Sub(later(c.moved, c.fed)) < pausePatience+2*c.took
+}
+
+// followChase finds whether the members should pause for the team, which has these other hosts.
+func (d *delegate) followChase(team uint64, hosts []*contact) {
+	e, c, sum := d.host, &d.chase, d.site.standing
+	now := e.post.now
+	switch {
+	case sum.ready:
+		c.skipping = c.skipping && team == c.skipped
+		c.note(now, sum.holds-1, max(sum.holds-1, e.Commits()))
+	case !c.skipping:
+		*c = chase{}
+	}
+	c.fed = later(c.fed, e.fetchedAt)
+	if slices.ContainsFunc(hosts, func(h *contact) bool { return e.post.hears(h) && h.latest.outrun }) {
+		c.fed = now
+	}
+	d.site.outrun = c.needsPause(now)
+}
+
+// Fetched says that a piece of a state or of a result has just come. The members' pause lasts while they do.
+func (e *Elastic) Fetched(now time.Time) { e.fetchedAt = now }
+
+// SkipReplay is for a host whose state is much smaller than the results that it lacks. It reports whether the
+// host should give that up for a newer one, because the members pause for its site and will go on doing so meanwhile.
+func (e *Elastic) SkipReplay(now time.Time) bool {
+	if e.delegate == nil {
+		return false
+	}
+	c := &e.delegate.chase
+	if !c.needsPause(now) || c.skipped != 0 || time.Duration(e.Commits()-c.level)*c.took < longReplay {
+		return false
+	}
+	c.skipped, c.skipping = e.site.team, true
+	return true
 }
 
 // yields reports whether a site that is level should not ask for its seat yet. The members would begin their sum again for it, and

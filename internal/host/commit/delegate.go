@@ -210,11 +210,8 @@ func (d *delegate) sumUpTeam(all []standing, hosts []*contact) (present bool) {
 	sum.ready = d.replayed.team == team && !slices.ContainsFunc(all, func(s standing) bool { return !s.ready })
 	if sum.ready {
 		sum.progress, d.offered = d.replayed, true
-		d.chase.note(e.post.now, sum.holds-1, max(sum.holds-1, e.Commits()))
-		d.site.outrun = d.chase.needsPause(e.post.now)
-	} else {
-		d.chase = chase{}
 	}
+	d.followChase(team, hosts)
 	return present
 }
 

@@ -58,6 +58,7 @@ type Elastic struct {
 	site       siteNews
 	held       uint64    // see Held
 	reserve    uint64    // one more than the commits in the state that it kept when it was left out
+	fetchedAt  time.Time // see Fetched
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
@@ -624,6 +625,7 @@ func (e *Elastic) news() news {
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
 	n.standing, n.stepState, n.wounds.outlived, n.spare, n.roots = e.standing, e.own, e.outlived, e.trial.spare, e.roots
+	n.outrun = e.standing.seat == 0 && e.post.now.Sub(e.fetchedAt) < chaseTime
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {

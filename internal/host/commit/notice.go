@@ -65,7 +65,7 @@ type news struct {
 	spoilt   bool // see siteNews
 
 	// Between delegates only.
-	outrun   bool         // it is catching up, and needs the members to pause
+	outrun   bool         // it is catching up, and needs the members to pause; from a plain host: pieces are coming
 	offer    Seat         // the one that it asks for, once all its hosts are there
 	word     naming.Word  // as a founder
 	listed   mesh.SiteSet // the sites that it would found it with

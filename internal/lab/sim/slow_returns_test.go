@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -36,8 +35,16 @@ func TestASlowMemberKeepsUpWithRetriesOfABroadcast(t *testing.T) {
 }
 
 func TestASiteGetsInBehindASoleMemberOnAVerySlowLink(t *testing.T) {
-	known.Issue(t, "sole-member-outruns-a-slow-link", "it never came about")
-	cfg := cluster(2, 1, 1)
+	t.Parallel()
+	for hosts := 1; hosts <= 2; hosts++ {
+		s, j := behindASoleMember(t, hosts)
+		s.commitsAmong(j, s.everySite())
+		s.end()
+	}
+}
+
+func behindASoleMember(t *testing.T, hosts int) (*script, *elasticJob) {
+	cfg := cluster(2, 1, hosts)
 	near := cfg.link
 	cfg.link = func(from, to int) linkSpec {
 		spec := near(from, to)
@@ -45,10 +52,8 @@ func TestASiteGetsInBehindASoleMemberOnAVerySlowLink(t *testing.T) {
 		return spec
 	}
 	s := begin(t, cfg)
-	work := training{groups: 1, compute: 30 * time.Millisecond, work: func(uint64, uint32) []collective.Spec {
+	work := training{groups: hosts, compute: 30 * time.Millisecond, work: func(uint64, uint32) []collective.Spec {
 		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: 16 << 10}}
 	}}
-	j := s.addElasticJob(collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1}, MinSites: 1}, work, 1, 1000)
-	s.commitsAmong(j, s.everySite())
-	s.end()
+	return s, s.addElasticJob(collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1}, MinSites: 1}, work, 1, 1000)
 }

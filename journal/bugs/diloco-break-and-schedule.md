@@ -6,12 +6,13 @@
 
 **Cause.** Only the manual said so.
 
-**Fix.** A site that leaves its loop logs that its model is its own, and how to get one. Its process then ends with an error and status 1, unless the script has taken a checkpoint to resume from (`_unfinished.py`).
+**Fix.** When a loop is left, the model becomes the common one, so sites that leave in one round have the same bits. That needs no other site. The site's own model is set aside: `state_dict()` holds it, a later loop goes on with it, and the log says so.
 A site that has jumped [compares its schedulers with the others'](diloco-rates-after-a-jump.md), and stops before its training counts.
 
-**Turned down, or guessed wrongly.** A generator cannot tell `break` from an exception, nor raise to a loop that has left it. A last sync there would hold a failing site for a round. Refusing to save the model afterwards could lose it, and so could an error from `close()`.
-Setting the model to the common one would drop up to a round of training in silence, and sites that leave in different rounds would still differ. `os._exit()` in an exit handler would lose what open files have buffered.
+**Tried.** Only logging that the model was the site's own. Then ending the process with status 1, after it had saved. A reader saw that torchrun would kill a rank that was still saving, and might run the whole script again.
 
-**Cost.** A script that stops early on purpose needs one more line. There is only the log if the process runs no exit handlers, as a forked worker, or calls `sys.exit()` without saving the model.
+**Turned down.** A generator cannot tell `break` from an exception, nor raise to a loop that has left it. A last sync there would hold a failing site for a round. Refusing to save the model afterwards could lose it.
 
-**Test.** `test_diloco_breaks.py`, and `test_a_site_that_leaves_its_loop_is_told_that_its_model_is_its_own` and `test_a_site_whose_schedule_begins_again_stops_before_it_counts` in `test_diloco_returns.py`.
+**Cost.** The model after a `break` lacks the iterations that were not yet synced. One more copy of each rank's shards from then on. A script that changes weights between two loops over one `iterations()` is refused. One that only calls `next()` leaves no loop, and keeps its own model.
+
+**Test.** `test_diloco_breaks.py`, and `test_a_site_that_leaves_its_loop_is_told_where_its_own_model_is` and `test_a_site_whose_schedule_begins_again_stops_before_it_counts` in `test_diloco_returns.py`.

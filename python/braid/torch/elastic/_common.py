@@ -97,6 +97,8 @@ class Common:
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed = Fixed(model)
+        self._saved: dict[str, Tensor] = {}  # this site's model, in the last checkpoint
+        self._aside: dict[str, Tensor] = {}  # a copy of that model, while the script has the common one
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -112,6 +114,28 @@ class Common:
 
     def reset_model(self) -> None:
         copy_all(self.own(), self.weights | self.buffers)
+
+    def own_for_checkpoint(self) -> dict[str, Tensor]:
+        self._saved = dict(self._aside) or self.own()
+        return self._saved
+
+    def set_own_aside(self) -> None:
+        """Make the model the common one. A checkpoint that has been taken, and may yet be saved, keeps this site's own."""
+        self._aside = self._aside or {name: tensor.clone() for name, tensor in self.own().items()}
+        self._saved.update(self._aside)
+        self.reset_model()
+
+    def take_own_back(self) -> None:
+        """Training goes on."""
+        self._saved = {}
+        if not self._aside:
+            return
+        own = self.own()
+        for name, weight in self.weights.items():
+            if digest(local(own[name])) != digest(local(weight).to(own[name].dtype)):
+                raise BraidError(f"the script has changed {name} since it left the loop, so that cannot go on: change weights inside it")
+        copy_all(own, self._aside)
+        self._aside = {}
 
     def state_dict(self) -> dict[str, Any]:
         return {**self.checkpoint(), "fixed": dict(self.fixed.digests)}

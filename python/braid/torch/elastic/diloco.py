@@ -16,16 +16,16 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping
 from typing import Any
 
 import torch
 
 from ...errors import BraidError
 from ._common import Common, Exchange, Outer, copy_all
+from ._loop import Loop
 from ._progress import Progress
 from ._rounds import Rounds
-from ._unfinished import LEFT_EARLY, Unfinished
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
@@ -95,7 +95,6 @@ class DiLoCo:
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
         self.site, self.rank = self._rounds.site, self._rounds.rank
-        self._model, self._unfinished = model, Unfinished(self.site)
         self._is_resumed = self._has_begun = False
 
     @property
@@ -107,7 +106,8 @@ class DiLoCo:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
-        Raises as Elastic.attempts() does. A script that leaves them early must take state_dict(), or it ends with status 1.
+        If the loop is left early, the model becomes the common one of the last sync, and state_dict() keeps this site's own.
+        Raises as Elastic.attempts() does.
         """
         if self._has_begun:
             raise BraidError("call iterations() once, and work out the epoch from the iteration, which may jump")
@@ -116,13 +116,12 @@ class DiLoCo:
             self._common.take_model()  # the script may have loaded weights meanwhile
         self._common.fixed.take()
         self._progress.save_schedule()
-        return self._iterations(operator.index(count))
+        return Loop(self._iterations(operator.index(count)), self._leave_loop, self._common.take_own_back)
 
     def state_dict(self) -> dict[str, Any]:
         """The common model, the outer optimizer and this site's own model. The iteration that was last yielded counts as done."""
-        self._unfinished.note_checkpoint()
         common = {"common": self._common.checkpoint(), "outer": self._outer.state_dict(), "round": self._rounds.number}
-        return {**common, "model": self._common.own(), "iteration": self._progress.next}
+        return {**common, "model": self._common.own_for_checkpoint(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
@@ -139,26 +138,21 @@ class DiLoCo:
         """Leave the job. The process's end does so too."""
         self._rounds.close()
 
-    def _iterations(self, count: int) -> Iterator[int]:
+    def _iterations(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress = self._common, self._rounds, self._progress
         common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
-        self._unfinished.begin()
-        try:
-            for iteration in self._take_rounds(count):
-                self._unfinished.note_iteration()
-                yield iteration
-        except GeneratorExit:
-            self._unfinished.leave(self._model)
-            self._warn(LEFT_EARLY)
-            raise
-        except BaseException:
-            self._unfinished.end()
-            raise
-        self._unfinished.end()
+        yield from self._take_rounds(count)
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
         if rounds.passed_over and common.iteration != count:
             raise BraidError(f"the run has synced at iteration {common.iteration}, and cannot end at {count}: ask for more")
+
+    def _leave_loop(self) -> None:
+        self._common.set_own_aside()
+        self._warn(
+            f"the loop was left before its end, so the model is now the sites' common one, of iteration {self._common.iteration}. "
+            "What this site has trained and not yet synced is only in diloco.state_dict()"
+        )
 
     def _take_rounds(self, count: int) -> Iterator[int]:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, self._common.fragments

@@ -136,10 +136,10 @@ def breaking(rank):
     logging.getLogger("braid").addHandler(said := logging.handlers.BufferingHandler(100))
     for _ in Learner(network()).join().diloco.iterations(14):
         break
-    return any("differs from the other sites'" in record.getMessage() for record in said.buffer)
+    return any("only in diloco.state_dict()" in record.getMessage() for record in said.buffer)
 
 
-def test_a_site_that_leaves_its_loop_is_told_that_its_model_is_its_own(sites):
+def test_a_site_that_leaves_its_loop_is_told_where_its_own_model_is(sites):
     sites.launch(breaking)
     assert sites.result()
 

@@ -32,6 +32,7 @@ import torch.distributed as dist
 from ..._arrays import Bytes
 from ...errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError, SettingsError
 from ...job import _FINISH_TIMEOUT, Job, locate
+from ...step import Step
 from .. import _compat, _ray
 from .._layout import Run, in_background, log
 from .._models._guard import Guard, digest
@@ -53,7 +54,7 @@ _PAUSE = 0.25  # seconds between steps that only wait for a site
 _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
 _MOST_SITES = 32
 _NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
-_WORST = (2 * _NO_CHECKPOINT - 1) * _MOST_SITES  # see Elastic._best
+_NO_OFFER = 2 * _NO_CHECKPOINT - 1  # see Elastic._offers
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
 _UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
 _ONE_CHECKPOINT = "launch it with one script, and with one checkpoint at all its hosts or at none"
@@ -182,7 +183,8 @@ class Elastic:
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
         self._has_checkpoint = False
-        self._best = _WORST  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
+        # By site's id, what it last offered to start from: twice its checkpoint's iteration, and 1 more if all its ranks have that.
+        self._offers = np.full(_MOST_SITES, _NO_OFFER)
         self._called_at = 0  # the iteration with which the script called attempts()
         self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
@@ -409,7 +411,7 @@ class Elastic:
         job._join_anew()
         _await_neighbours(job)
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
-        self._best = _WORST
+        self._offers[:] = _NO_OFFER
 
     # Attempts.
 
@@ -571,7 +573,7 @@ class Elastic:
     def _start(self, iterations: float) -> None:
         """Try to give every site the state of the one that is furthest on, which is the first unless they resume from checkpoints.
 
-        The others wait for the first site, and for one that they have found to be further on, if it has been left out.
+        If it has been left out, the others wait for the first site, and for any that is or may be further on.
         """
         job, source, part = self._job, self._first, np.empty(0, np.uint8)
         if not self._loaded:
@@ -579,12 +581,11 @@ class Elastic:
             self._iteration = max(0, *checkpoints)
             self._epochs.start(self._iteration)
             self._closed_at = self._iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._best = max(self._best, (2 * max(checkpoints) + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
+            self._offers[job.site_ids[self.site]] = 2 * max(checkpoints) + (len(checkpoints) == 1)
         try:
             with job.step() as step:
                 step.broadcast(np.zeros(1), self._root(source))
-                self._best = int(step.all_reduce(np.array([self._best]), "max").wait()[0])
-                source = next((site for site in job.sites if job.site_ids[site] == -self._best % _MOST_SITES), "a site that joined later")
+                source = self._choose_source(step)
                 if source == self.site:
                     part = self._pack(passes_over=iterations <= self._closed_at).whole()
                 size = step.broadcast(np.array([part.size]), self._root(source)).wait()[0]
@@ -601,10 +602,22 @@ class Elastic:
             self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
             time.sleep(_PAUSE)
         if self._site.exchange(job.commits) == {1}:
-            if -(-self._best // _MOST_SITES) % 2 == 0:
+            if self._offers[job.site_ids[source]] % 2 == 0:
                 raise BraidError(f"only some ranks of {source} have the newest checkpoint: remove it, or give it to them all")
             self._load(part, [source], first=True)
             self._failing_since = None
+
+    def _choose_source(self, step: Step) -> str:
+        """The member with the best offer, or else a site to wait for. A member's offer replaces any that it made before a restart."""
+        job, ids = self._job, np.arange(_MOST_SITES)
+        own = np.where(ids == job.site_ids[self.site], self._offers, _NO_OFFER)
+        listed = np.isin(ids, [job.site_ids[site] for site in job.sites])
+        present, earlier, listed = step.all_reduce(np.stack([own, self._offers, listed]), "max").wait()
+        offers = np.where(present == _NO_OFFER, earlier, present)
+        self._offers = np.maximum(offers, own)  # a site that replays the step has had no part in it
+        awaited = (offers > present.max()) | ((listed == 1) & (offers == _NO_OFFER))
+        chosen = (awaited if awaited.any() else present).argmax()
+        return next((site for site in job.sites if job.site_ids[site] == chosen), "a site that joined later")
 
     def _root(self, site: str) -> int:
         if site not in self._job.sites:

@@ -5,7 +5,7 @@
 import pytest
 import torch
 from faults import abort_at_call
-from sites import Trainer, alone, ddp, failed, fsdp, network, sites  # noqa: F401
+from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
 from test_diloco import Learner
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.tensor import DTensor
@@ -123,3 +123,15 @@ def test_a_failed_attempt_leaves_no_trace_in_attributes_or_unsaved_buffers(sites
 def test_an_attempt_that_has_changed_a_frozen_parameter_is_not_repeated(sites):
     sites.launch(failing_once, wrap=ddp, in_a_parameter=True)
     assert failed(sites.ends(), "BraidError", "a frozen parameter")
+
+
+def after_a_forward_pass(rank):
+    model = ddp(torch.nn.Sequential(torch.nn.Linear(8, 4), torch.nn.BatchNorm1d(4)))
+    with torch.no_grad():
+        loss_on(model, 0, torch.distributed.get_rank())
+    return Learner(model).join().train(6)
+
+
+def test_diloco_takes_ranks_whose_buffers_a_forward_pass_has_made_different(sites):
+    sites.launch(after_a_forward_pass, hosts=(0, 1))
+    assert sites.result()

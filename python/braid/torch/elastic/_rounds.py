@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
+
+from torch import Tensor
 
 from ..._arrays import Bytes
 from ...job import Job
@@ -100,6 +102,12 @@ class Rounds(Elastic):
 
     def ranks_agree_on(self, number: int) -> bool:
         return len(self._site.exchange(number)) == 1
+
+    def take_from_first_rank(self, tensors: Iterable[Tensor]) -> None:
+        """Of those at this site that hold the same part of the model."""
+        team = self._site.in_teams(self._replica.teams)
+        for tensor in tensors:
+            tensor.copy_(team.broadcast(tensor.flatten().clone(), 0).view(tensor.shape))
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""

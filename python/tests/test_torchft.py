@@ -86,3 +86,34 @@ def going_on(rank):
 def test_a_failure_does_not_outlast_its_quorum(sites):
     sites.launch(going_on)
     assert sites.result() == (3, None)
+
+
+def configured(rank, size):
+    if rank.site == "east":
+        rank.store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        rank.note("port", rank.store.port)
+    group = ProcessGroupBraid(timedelta(seconds=PATIENT))
+    address = f"127.0.0.1:{rank.wait('port')}/quorum"
+    rank.note(f"configuring {rank.site}")
+    group.configure(address, rank.site, SITES.index(rank.site), size)
+    return summed(group).item(), group.errored()
+
+
+def test_a_quorum_waits_for_an_agent_that_has_crashed(sites):
+    with sites.host_killed("north", 0):
+        sites.launch(configured, size=len(SITES))
+        sites.wait("configuring north")
+    assert sites.result() == (3, None)
+
+
+def test_replicas_that_cannot_meet_fail_their_step_and_raise_nothing(monkeypatch):
+    error = TimeoutError("a replica did not come")
+
+    def fail(*unused, **timeout):
+        raise error
+
+    monkeypatch.setattr("torchft.process_group.create_store_client", fail)
+    group = ProcessGroupBraid()
+    group.configure("", "east", 0, 2)
+    summed(group)
+    assert group.errored() is error

@@ -5,17 +5,22 @@
 
 from __future__ import annotations
 
+import time
 from datetime import timedelta
 from typing import Any
 
 import torch
 from torchft.process_group import ProcessGroupWrapper
+from torchft.work import _DummyWork
 
-from ..errors import BraidError
+from .._connection import LOOK_EVERY
+from ..errors import AgentError, BraidError
+from ..job import locate
 from ._compat.autograd import after_backward, in_backward
+from ._layout import log
 from ._steps._tries import Script
 from ._steps.sync import Sync
-from .backend import BraidProcessGroup
+from .backend import BraidProcessGroup, _setup_time
 
 
 class _Quorum(BraidProcessGroup):
@@ -37,6 +42,30 @@ class ProcessGroupBraid(ProcessGroupWrapper):
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
         self._uncommitted = False
+        self._unjoined: Exception | None = None  # why this quorum has no job
+
+    def configure(self, *args: Any, **kwargs: Any) -> None:
+        """If the replicas cannot meet, errored() says so. To raise would crash torchft's DDP, as it should only if the agent stays away."""
+        self._unjoined = None
+        self.abort(errored=False)
+        self._await_agent()
+        try:
+            super().configure(*args, **kwargs)
+        except (RuntimeError, TimeoutError) as error:
+            log.warning("the quorum's replicas have not met, so its step will not commit: %s", error)
+            self._unjoined = error
+
+    def _await_agent(self) -> None:
+        """The other replicas wait as long for this one."""
+        deadline = time.monotonic() + _setup_time(self._timeout)
+        while True:
+            try:
+                locate()
+                return
+            except AgentError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(LOOK_EVERY)
 
     def _create_pg(self, store: Any, rank: int, world_size: int) -> BraidProcessGroup:
         group = _Quorum.connect(store, rank, world_size, self._timeout)
@@ -48,18 +77,22 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         return "torchft-braid"
 
     def allreduce(self, tensors: list[torch.Tensor], opts: Any) -> Any:
+        if self._unjoined:
+            return _DummyWork(tensors)
         self._begin()
         return super().allreduce(tensors, opts)
 
     def allreduce_coalesced(self, tensors: list[torch.Tensor], opts: Any) -> Any:
+        if self._unjoined:
+            return _DummyWork(tensors)
         self._begin()
         return super().allreduce_coalesced(tensors, opts)
 
     def errored(self) -> Exception | None:
         """Wait for the all-reduces made since the last call to commit, and return the reason if they do not."""
         uncommitted, self._uncommitted = self._uncommitted, False
-        if not uncommitted:
-            return None
+        if self._unjoined or not uncommitted:
+            return self._unjoined
         if self._pg is None:
             return BraidError("the process group was aborted before its step had committed")
         try:

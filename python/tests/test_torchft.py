@@ -106,7 +106,8 @@ def test_a_quorum_waits_for_an_agent_that_has_crashed(sites):
     assert sites.result() == (3, None)
 
 
-def test_replicas_that_cannot_meet_fail_their_step_and_raise_nothing(monkeypatch):
+def test_replicas_that_cannot_meet_fail_their_step_and_raise_nothing(lab, monkeypatch):
+    monkeypatch.setenv("BRAID_AGENT", lab.env("east", 0)["BRAID_AGENT"])
     error = TimeoutError("a replica did not come")
 
     def fail(*unused, **timeout):

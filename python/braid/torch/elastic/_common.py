@@ -133,7 +133,7 @@ class Common:
         own = self.own()
         for name, weight in self.weights.items():
             if digest(local(own[name])) != digest(local(weight).to(own[name].dtype)):
-                raise BraidError(f"the script has changed {name} since it left the loop, so that cannot go on: change weights inside it")
+                raise BraidError(f"the script has changed {name} since it left the loop: change weights only inside that")
         copy_all(own, self._aside)
         self._aside = {}
 

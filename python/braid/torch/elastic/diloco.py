@@ -151,7 +151,7 @@ class DiLoCo:
     def _leave_loop(self) -> None:
         self._common.set_own_aside()
         self._warn(
-            f"the loop was left before its end, so the model is now the sites' common one, of iteration {self._common.iteration}. "
+            f"the loop was left before its end, so the model is now the common one, of iteration {self._common.iteration}. "
             "What this site has trained and not yet synced is only in diloco.state_dict()"
         )
 

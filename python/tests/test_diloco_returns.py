@@ -111,7 +111,7 @@ def test_a_checkpoint_of_the_first_round_is_preferred_to_none(sites):
     assert [weights for weights, _ in ends] == [alone(14, delay=0)] * 3
 
 
-@pytest.mark.parametrize("torn", [(4, 3), (4, 1)], ids=["one round", "two rounds"])
+@pytest.mark.parametrize("torn", [(4, 3), (4, 1), (7, 4)], ids=["one round", "two rounds", "a later round"])
 def test_ranks_with_checkpoints_of_different_iterations_begin_the_round_again(sites, torn):
     ends = run_twice(sites, hosts=(0, 1), saved_at=dict.fromkeys(SITES, (4, 4)) | {"north": torn})
     assert all(weights == ends[0][0] for weights, _ in ends)

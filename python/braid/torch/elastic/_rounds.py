@@ -103,6 +103,13 @@ class Rounds(Elastic):
     def ranks_agree_on(self, number: int) -> bool:
         return len(self._site.exchange(number)) == 1
 
+    def disown_torn_checkpoint(self) -> None:
+        """If the ranks have loaded different rounds, any whole checkpoint is preferred to theirs. To have none is not."""
+        loaded = self._site.exchange(self._iteration)
+        if len(loaded) > 1:
+            self._iteration, self._has_checkpoint = 0, self._is_first_rank
+            self._warn(f"its ranks have checkpoints of the rounds {sorted(loaded)}, so the run cannot resume from them")
+
     def take_from_first_rank(self, tensors: Iterable[Tensor]) -> None:
         """Of those at this site that hold the same part of the model."""
         team = self._site.in_teams(self._replica.teams)

@@ -141,6 +141,7 @@ class DiLoCo:
     def _iterations(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress = self._common, self._rounds, self._progress
         common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
+        rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
         yield from self._take_rounds(count)
         common.reset_model()

@@ -79,10 +79,11 @@ def test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud(sites, at
 
 
 def late_with_the_newest_checkpoint(rank):
-    """North's first life ends before the start. Its second comes while the others wait for it, at the end of the epoch that it has saved."""
+    """North's first life ends just after the start. Its second comes while the others wait for it, at the end of the epoch that it has saved."""
     trainer = scheduled(2)
     if rank.site == "north":
-        rank.stop_once("there-0")
+        if not rank.has("there-0"):
+            trainer.train(STEPS, lambda attempt: rank.stop_once("there-0"))
         trainer.schedule.last_epoch, trainer.elastic.iteration = 1, STEPS
     for epoch in range(trainer.schedule.last_epoch, 2):
         trainer.train((epoch + 1) * STEPS, lambda attempt: attempt.iteration == STEPS - 1 and rank.note("closing"))

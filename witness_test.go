@@ -3,11 +3,12 @@ package braid
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -687,7 +688,6 @@ func TestAJobOutlivesDisksThatAreReplacedInTurnWhileAHostIsDown(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T) {
-	known.Issue(t, "sole-member-and-two-new-disks", "job is lost")
 	perform(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		plug := sole.unplug()
@@ -699,12 +699,54 @@ func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T
 	})
 }
 
-func TestALaunchAfterAPowerLossBeginsBesideARelayThatIsLongDead(t *testing.T) {
-	known.Issue(t, "relaunch-after-a-power-loss-waits", "relay 0 of b")
+// While it is away every disk is replaced, in a drawn order, each once the last has caught up. In half of the draws it has been replaced too.
+func TestDisksThatAreReplacedInTurnTellASoleMemberTheTruth(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 17))
+			perform(t, 2+r.IntN(3), 1, func(s *stage) {
+				s.setRelays(1 + r.IntN(2))
+				cfg, relays := elasticAt("a", 1), slices.Concat(s.relays...)
+				sole := s.trainAll(cfg)[0]
+				plug, relaunchAt := sole.unplug(), r.IntN(2*len(relays))
+				for turn, i := range r.Perm(len(relays)) {
+					if turn == relaunchAt {
+						killAll(s.trainAll(cfg))
+					}
+					s.emptyDisks(relays[i].Site, int(relays[i].Relay))
+					s.letRelaysMeet()
+				}
+				if relaunchAt < len(relays) {
+					s.staysOut(sole, plug, ErrReplaced)
+					return
+				}
+				plug()
+				s.keepCommitting(sole)
+			})
+		})
+	}
+}
+
+// The founders see what they would after a loss of power, beside a relay that is long dead. They are made to go on, by a file that lacks it.
+// The old run then sees what it would had there been no launch, and one relay died at each site. So it must go on too.
+func TestALaunchThatPassedOverASilentRelayWouldLeaveTwoRuns(t *testing.T) {
 	perform(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
-		s.stopRelays(1, 0)
-		killAll(s.trainAll(elasticAt("ab", 0)))
-		s.trainAll(elasticAt("ab", 0))
+		s.overlapping = true
+		cfg, wake := elasticAt("ab", 0), s.pauseRelay(1, 0)
+		old := s.trainAll(cfg)
+		plug, next := s.unplugAll(old...), s.launch(cfg)
+		s.waits(next[0], "relay 0 of b")
+		for _, p := range next {
+			p.list([]uint8{0, 1}, []uint8{1})
+		}
+		s.goOn(next...)
+		killAll(next)
+		s.stopRelays(0, 1)
+		s.stopRelays(1, 1)
+		s.emptyDisks(0, 0)
+		wake()
+		plug()
+		s.goOn(old...)
 	})
 }

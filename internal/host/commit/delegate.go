@@ -42,6 +42,7 @@ type delegate struct {
 
 	wounds   wounds                  // what it tells its hosts
 	reserves map[mesh.Host]time.Time // see noteReserve
+	revival  revival
 
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat
@@ -54,7 +55,7 @@ type delegate struct {
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	d.acceptor, d.proposer, d.voted, d.summingAt = acceptor[ruling]{}, proposer{}, false, time.Time{}
-	d.begun, d.checking = 0, false
+	d.begun, d.checking, d.revival = 0, false, revival{}
 	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
@@ -74,7 +75,9 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, v.secret, later) {
 		return true
 	}
-	if v.fenced || e.failure != healthy {
+	reviving := e.standing.seat == 0 && ((d.revival.founding != nil && !d.revival.failed) || d.hearsOfRevival())
+	if (v.fenced && !reviving) || e.failure != healthy {
+		e.orphaned, d.site.orphaned = false, false
 		return false
 	}
 	v.required = v.stamp.Newest
@@ -89,7 +92,13 @@ func (d *delegate) work() bool {
 		d.considerTrial(a)
 	}
 	d.sumUpWounds(a)
-	if seated && (d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
+	if !seated {
+		if hopeful, revived := d.tendOrphan(a); hopeful {
+			d.hopelessAt = time.Time{}
+			return revived
+		}
+	}
+	if seated && (d.abdicates(a) || d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
 		return true
 	}
 	d.judgeLoss(a)
@@ -100,7 +109,7 @@ func (d *delegate) work() bool {
 func (d *delegate) decide(a *assembly) bool {
 	e, g := d.host, d.agenda(a)
 	if !e.views.sealed {
-		if ruling, chosen := d.agree(a, &g); chosen {
+		if ruling, chosen := d.agree(a, &g); chosen && (!ruling.commits() || e.views.noteCommit(a.now, e.Commits()+1)) {
 			e.adopt(e.record.ruled(ruling))
 			return true
 		}
@@ -305,7 +314,7 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 }
 
 func (d *delegate) localSuspect() Fault {
-	if d.awaited.exists() && !d.host.Knows() {
+	if d.awaited.exists() && d.host.founding() != nil {
 		return d.awaited
 	}
 	s, h := d.straggler()
@@ -317,7 +326,7 @@ func (d *delegate) localSuspect() Fault {
 
 func (d *delegate) suspect() Fault {
 	e := d.host
-	if d.awaited.exists() && !e.Knows() {
+	if d.awaited.exists() && e.founding() != nil {
 		return d.awaited
 	}
 	if f := e.views.changeWait(&e.cfg.Config); f.exists() {
@@ -336,7 +345,7 @@ func (d *delegate) suspect() Fault {
 		}
 	}
 	for _, c := range e.post.remotes {
-		if !e.Knows() && c.latest.suspect.Cause == Silent { // another founder waits for relays
+		if (!e.Knows() || e.orphaned) && c.latest.suspect.Cause == Silent { // another founder waits for relays
 			return c.latest.suspect
 		}
 	}
@@ -346,7 +355,7 @@ func (d *delegate) suspect() Fault {
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}
 }
 
-// hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step, and no site knows of a later round.
+// hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step even by the relays' notes, and no site knows of a later round.
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
@@ -354,6 +363,9 @@ func (d *delegate) hopeless(a *assembly) bool {
 		return true
 	}
 	if !a.mostHaveGone() || a.audible&a.where(func(m attendee) bool { return !m.hasVoted }) != 0 {
+		return false
+	}
+	if a.audible != 0 && (!a.audible.Has(a.self) || d.readNotes(a) != unreadable) { // a member that is left will say
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
@@ -371,7 +383,7 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}
-	d.site.failure, d.site.viewNews, d.site.toldSecret = e.failure, e.views.viewNews, e.cfg.secretFor(&e.views.viewNews)
+	d.site.failure, d.site.viewNews, d.site.postscript = e.failure, e.views.viewNews, e.cfg.postscriptTo(&e.views.viewNews)
 	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.sealing || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {
@@ -384,6 +396,7 @@ func (d *delegate) gossip() (busy bool) {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
 		n.wounds, n.spoilt, n.trial = d.wounds, e.site.spoilt, e.trial.called
+		n.orphaned, n.abdicated = e.orphaned, d.revival.abdicated
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

@@ -28,7 +28,20 @@ type viewNews struct {
 	required uint64        // the newest panel that all the site's hosts require
 	voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
 
-	secret Secret `wire:"-"` // none once the run has met a host of protocol 2. It travels at the end of the message
+	// These travel at the end of the message: see postscript.
+	secret   Secret `wire:"-"` // none once the run has met a host of protocol 2
+	revision uint32 `wire:"-"` // of the cluster file that lists those voters; zero in protocol 2
+}
+
+// postscript is what protocol 3 has added to viewNews.
+type postscript struct {
+	secret   Secret
+	revision uint32
+}
+
+func (c *Config) postscriptTo(n *viewNews) postscript {
+	own, _ := c.Cluster.Revisions()
+	return postscript{c.secretFor(n), own}
 }
 
 func (n *viewNews) sameView(other *viewNews) bool {
@@ -68,16 +81,19 @@ func possibleView(v *panel.View) bool {
 // views is one host's part in keeping and changing those of one run. The zero value knows of no run.
 type views struct {
 	viewNews
-	present  panel.View
-	signing  Secret // the run's, even if it is no longer told
-	site     mesh.Site
-	elastic  bool
-	cluster  Cluster
-	wished   wish
-	keeper   *naming.Keeper
-	proposer *succession.Proposer
-	mover    *succession.Mover
-	fencedAt time.Time
+	present   panel.View
+	signing   Secret // the run's, even if it is no longer told
+	widest    uint32 // the newest cluster file from which it has taken voters that its own lacks
+	site      mesh.Site
+	elastic   bool
+	cluster   Cluster
+	wished    wish
+	keeper    *naming.Keeper
+	proposer  *succession.Proposer
+	mover     *succession.Mover
+	notes     notes
+	fencedAt  time.Time
+	reachedAt time.Time // since when it has known of the fence, and had a path to every member
 }
 
 func (c *Config) naming(role uint64) naming.Config {
@@ -91,6 +107,7 @@ const (
 	asKeeper
 	asProposer
 	asMover
+	asNoter
 )
 
 // enter takes up a view, with no seal. The secret counts only if the run is new to it.
@@ -109,6 +126,8 @@ func (v *views) enter(cfg *Config, run panel.RunID, secret Secret, view panel.Vi
 		v.signing, v.secret = secret, secret
 	}
 	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced, secret: v.secret}
+	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},
+		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.naming(asNoter).Asker, Number: view.Number}}
 	v.proposer.Rest()
 	v.mover.Rest()
 }
@@ -146,6 +165,9 @@ func (v *views) answered(now time.Time, a *panel.Answer) bool {
 	if v.keeper == nil || !v.genuine(a) {
 		return false
 	}
+	if a.Asker == v.notes.ticket.Asker {
+		return v.notes.answered(a)
+	}
 	v.proposer.Answered(now, a)
 	v.mover.Answered(a)
 	return v.keeper.Answered(now, a) || a.Verb != panel.Check
@@ -180,10 +202,14 @@ func (v *views) listed(site mesh.Site) []panel.Voter {
 // liveVoters returns a panel's worth, from what the sites' delegates have said. A site that has said nothing keeps those
 // that it has. It returns nil if some site would have none.
 func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews) (all []panel.Voter) {
+	own, _ := v.cluster.Revisions()
 	for _, site := range sites.Sites() {
 		voters := v.listed(site)
 		if n := newsOf(site); n != nil && n.run == v.run && len(n.voters) > 0 {
-			if known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted); len(known) > 0 {
+			known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted)
+			if len(known) < len(n.voters) && n.revision > own { // the others have been added since
+				voters, v.widest = n.voters, max(v.widest, n.revision)
+			} else if len(known) > 0 {
 				voters = known
 			}
 		}
@@ -195,7 +221,7 @@ func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews)
 	return all
 }
 
-// unlisted reports whether this host's cluster file lacks a relay, so that it cannot be asked to vote.
+// unlisted reports whether this host's cluster file lacks a relay.
 func (v *views) unlisted(voter panel.Voter) bool {
 	return !slices.Contains(v.cluster.RelaysOf(voter.Site), voter.Relay)
 }
@@ -221,7 +247,7 @@ func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
 // dated returns a view that is about to get voters or seats from this host's cluster file.
 func (v *views) dated(view panel.View) panel.View {
 	own, _ := v.cluster.Revisions()
-	view.Revision = max(v.present.Revision, own)
+	view.Revision = max(v.present.Revision, own, v.widest)
 	return view
 }
 
@@ -283,7 +309,7 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 	if v.keeper == nil {
 		return limit
 	}
-	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline()} {
+	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline(), v.notes.write.due, v.notes.read.due} {
 		if t.After(now) && t.Before(limit) {
 			limit = t
 		}

@@ -13,4 +13,7 @@ every process has had the same past as after a crash. The kept state would then 
 What is left is for a script to ask, as by naming a file that a surviving rank writes and the user can remove, with a start that takes each rank's part from any site. That is a new part of the API, and has not been tried.
 It would seldom help on GPUs: torchrun ends a host's other ranks at once, and under NCCL those of other hosts hang until they are killed, and get no exception in which to save.
 
+It was weighed again, on paper, once runs needed names and [jobs could be revived from reserves](left-out-site-gives-up-its-state.md). The agent would still have to stand in for the rank that has gone: the state is wanted only after a step that follows the relaunch.
+And a script that stops itself at a bad loss would hand that state to the launch which was meant to go back, unless Gloo's errors were told from others by their text.
+
 **Test.** `test_a_run_outlives_the_loss_of_another_rank_at_every_site` in `python/tests/test_elastic_ends.py`.

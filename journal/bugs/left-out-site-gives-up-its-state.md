@@ -21,6 +21,8 @@ That costs two fields in the notice, and a second's wait so that two sites do no
 
 Letting a left-out site propose to the old panel was weighed and dropped. Moves do not wait for it, so it cannot know the panel, and asking every relay still forks with one empty disk and a process that was only paused.
 
+**Under PyTorch** there was no reserve. A rank that is excluded now shares its state before it catches up, unless its failed attempt has changed what cannot be put back. That costs one more packing of the state, and `test_elastic_reserves.py` shows it.
+
 **Open.** If the last members were enough to commit, the job is still lost when their panel has moved in that view, a voter has restarted, or a part is only at a host of theirs that has voted.
 So it is if the founding site restarts a host between ending the old run and storing the new one.
 

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import time
 from datetime import timedelta
 from types import SimpleNamespace
 
@@ -103,6 +104,7 @@ def test_a_quorum_waits_for_an_agent_that_has_crashed(sites):
     with sites.host_killed("north", 0):
         sites.launch(configured, size=len(SITES))
         sites.wait("configuring north")
+        time.sleep(5)  # the agent stays away for so long
     assert sites.result() == (3, None)
 
 

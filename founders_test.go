@@ -103,3 +103,22 @@ func TestDrawnFoundersAreRefusedJustIfTheirStatesDiffer(t *testing.T) {
 		found(t, founders, "different states", 40)
 	}
 }
+
+func TestALateFounderReplaysNoStepOnAnotherState(t *testing.T) {
+	for _, states := range []string{"xxx", "xxy"} {
+		perform(t, 3, 2, func(s *stage) {
+			jobs, groups := s.graced()
+			together(len(jobs), func(i int) {
+				groups[i].ShareStateAfter(1, []byte{states[i/2*(i%2)]}) // only a second host's differs
+				late := i/2 == 2
+				if late {
+					time.Sleep(10 * time.Second)
+				}
+				err := groups[i].AllReduce(s.within(time.Minute), nil, nil, I64, Sum)
+				if differs := late && states == "xxy"; errors.Is(err, ErrExcluded) != differs || (err != nil) != differs {
+					s.Errorf("with the states %s, host %d got %v", states, i, err)
+				}
+			})
+		})
+	}
+}

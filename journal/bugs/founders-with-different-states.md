@@ -10,8 +10,10 @@
 A host that has shared fetches its peers' hashes before it votes. A difference aborts the step, and that tells every host. So once two founders have shared different states of one date, no step that both then seal commits.
 A founder that has none of sixteen states which another has shared is refused too.
 
-**The first fix** compared only the states after the first commit, and no step waited for it. More steps committed meanwhile. A caller that first asked later, or a site that missed the first step's grace, was passed over.
+**The first fix** compared only the states after the first commit, and no step waited for it. More steps committed meanwhile. A caller that first asked later, or shared late, was passed over.
 Only the hosts of the group that differed were told, and not all of those if one closed quickly. The error began by blaming restarts.
+
+**The second** compared only before a vote. An independent check made a founder late under a grace, and it replayed the whole run on its own state. It now compares before a replay too, and fetches the members' state if its own differs.
 
 **Turned down, or guessed wrongly.** Adding the hash to the second step's digest cannot tell a site that has shared nothing from one that differs. Making all but one founder fetch the state would leave the first steps too few sites.
 Holding the vote until every peer has shared would stop a caller that writes its state while steps go on. Comparing before the first step would refuse sites that broadcast their start in it.

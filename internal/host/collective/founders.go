@@ -17,6 +17,7 @@ import (
 // An elastic job's founders must begin with one state. Callers share a state only after a step, so it is wanted after the
 // first commit, and after each later one until it has matched every other founder's of the same date. A host serves the hashes
 // of those states, and fetches its peers' before it votes. If it finds a difference it aborts the step, which tells every host.
+// A late site does so before it replays a step too. It can abort none, so it gives up its state, and tells them once it is a member.
 
 const (
 	// A founder is refused if it has none of so many states that a peer has shared over so long. That leaves it time to write one.
@@ -116,7 +117,7 @@ func (e *Elastic) CompareFirstState(now time.Time, group uint32, commits uint64,
 // foundersAgree reports whether a step that lacks nothing else may have this host's vote.
 func (s *Step) foundersAgree(now time.Time) bool {
 	e := s.job.elastic
-	if e == nil || e.founders.others == 0 {
+	if e == nil || (e.founders.others == 0 && e.founders.found.Cause == 0) {
 		return true
 	}
 	f := &e.founders
@@ -128,6 +129,12 @@ func (s *Step) foundersAgree(now time.Time) bool {
 		e.findUnmatched(now)
 	}
 	switch {
+	case s.replay != nil && f.others == 0: // it has fetched the members' state since
+		return true
+	case s.replay != nil && f.found.Cause != 0:
+		s.failReplay(now)
+	case s.replay != nil:
+		return len(f.pending) == 0
 	case f.found.Cause != 0:
 		s.spoilt = true
 		e.ledger.Abort(now, s.number, f.found)
@@ -141,7 +148,15 @@ func (s *Step) foundersAgree(now time.Time) bool {
 
 // unmatched returns the founders in the open step whose states are not known to be the same as these.
 func (e *Elastic) unmatched(g *firstStates) mesh.SiteSet {
-	return e.founders.others & e.job.set &^ g.matched
+	return e.founders.others & e.summing() &^ g.matched
+}
+
+// summing returns the sites among which the members run the open step.
+func (e *Elastic) summing() mesh.SiteSet {
+	if e.seen.member {
+		return e.job.set
+	}
+	return e.Members()
 }
 
 func (e *Elastic) askFounders(now time.Time, group uint32) {
@@ -149,8 +164,12 @@ func (e *Elastic) askFounders(now time.Time, group uint32) {
 	if g == nil {
 		return
 	}
-	for _, site := range (e.unmatched(g) &^ g.asked).Sites() {
-		peer := j.Member(group, slices.Index(j.sites, site))
+	unasked := e.unmatched(g) &^ g.asked
+	for _, seat := range e.Seats() {
+		site, peer := seat.Site(), seat.Hosts[int(group)%len(seat.Hosts)]
+		if !unasked.Has(site) {
+			continue
+		}
 		peers := func() []mesh.Host {
 			return slices.DeleteFunc([]mesh.Host{peer}, func(h mesh.Host) bool { return !j.engine.knows(h) })
 		}
@@ -168,7 +187,7 @@ func (e *Elastic) concludeComparison(c comparison) bool {
 	engine, site := e.job.engine, c.peer.Site
 	done, err := c.theirs.Result()
 	switch {
-	case !e.job.set.Has(site) && (!done || err != nil):
+	case !e.summing().Has(site) && (!done || err != nil):
 		c.theirs.Cancel()
 		c.group.asked &^= mesh.SetOf(site)
 	case !done:

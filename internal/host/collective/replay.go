@@ -114,6 +114,10 @@ func (s *Step) sealReplay(now time.Time) {
 			return
 		}
 	}
+	s.comparing = !s.foundersAgree(now)
+	if s.comparing {
+		return
+	}
 	s.voted = true
 	s.job.elastic.ledger.Hold(now, s.job.elastic.applied+1)
 }

@@ -55,6 +55,7 @@ type Step struct {
 	observed     bool         // some operation has been: see Op.Observe
 	roots        mesh.SiteSet // of an elastic job's broadcasts
 	unserved     bool         // it is not yet known whether it is a replay: see grace.go
+	comparing    bool         // a replay that is sealed waits: see founders.go
 	spoilt       bool         // a check has failed here, so this host must not vote
 
 	// At a leader.
@@ -236,6 +237,9 @@ func (s *Step) lacks(now time.Time, m message) {
 func (s *Step) advance(now time.Time) {
 	if e := s.job.elastic; e != nil {
 		e.ledger.Spare(s.number, s.spare())
+	}
+	if s.comparing {
+		s.sealReplay(now)
 	}
 	if s.detached || s.replay != nil {
 		return

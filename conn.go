@@ -155,6 +155,12 @@ func (c *Conn) Close() error {
 	return nil
 }
 
+// Ended reports, after Close, whether what was written has been delivered or never will be.
+func (c *Conn) Ended() (ended bool) {
+	c.endpoint.driver.Do(func(time.Time) { ended = c.stream.Ended() })
+	return ended || c.endpoint.ended() != nil
+}
+
 // Abort breaks the stream: the far end gets [ErrReset] in place of whatever it has yet to receive.
 func (c *Conn) Abort() { c.end(c.stream.Abort) }
 

@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from conftest import PATIENT, SITES
 from test_upgrade import restart
 from test_upgrade_outage import outage
@@ -12,7 +13,8 @@ import braid
 from braid._mail import Mailbox
 
 
-def test_a_message_that_was_sent_outlasts_its_agent_in_an_outage(lab, team):
+@pytest.mark.parametrize("exits", [False, True], ids=["its sender stays", "its sender exits"])
+def test_a_message_that_was_sent_outlasts_its_agent_in_an_outage(lab, team, exits):
     """A job of east alone waits for the next agent, which leaves this one five seconds once it has handed over."""
     with braid.join(team.name, hosts={"east": [0]}, rejoin=False, timeout=20, agent=team.sockets["east"]) as job:
         for job.timeout in PATIENT, 20:
@@ -24,6 +26,8 @@ def test_a_message_that_was_sent_outlasts_its_agent_in_an_outage(lab, team):
         with ThreadPoolExecutor() as pool:
             fault = lab.fault("isolate", "site/east")
             sender.wait(sender.send(0, 0, 1, receiver.address, 1, data), PATIENT)
+            if exits:
+                sender.close(PATIENT)
             with outage(lab, pool.submit(restart, lab, "east/0"), 15):
                 lab.undo(fault)
         receiver.wait(receiver.receive(0, 0, 1, got.append), PATIENT)

@@ -36,6 +36,9 @@ type Stream struct {
 	in  receiver
 }
 
+// Ended reports whether the stream has broken, or has nothing more to carry.
+func (s *Stream) Ended() bool { return s.gone }
+
 // Peer returns the far host.
 func (s *Stream) Peer() mesh.Host { return s.peer }
 

@@ -30,6 +30,7 @@ var ErrCommandEnded = errors.New("the agent's command has ended")
 type ending struct {
 	ranks, sending  sync.WaitGroup
 	conns, outgoing sync.Map              // the ranks' connections; and the socket of each stream that is being sent
+	delivering      sync.Map              // such streams that have been closed
 	paused          sync.Map              // the library's jobs that have been handed over
 	lost            atomic.Pointer[error] // why such a stream broke, with bytes left in its socket
 
@@ -47,8 +48,10 @@ func (e *ending) track(conn *net.UnixConn) (gone func()) {
 	}
 }
 
-func (e *ending) hasRanks() bool {
-	for range e.conns.Range {
+func (e *ending) hasRanks() bool { return hasAny(&e.conns) }
+
+func hasAny(m *sync.Map) bool {
+	for range m.Range {
 		return true
 	}
 	return false
@@ -87,7 +90,7 @@ func (e *ending) lastStay() time.Duration {
 }
 
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
-// longer than its ranks' timeout, or a quarter of that once it has handed them over and all hosts know so, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
+// longer than its ranks' timeout, or a quarter of that once it has handed them over, their messages have arrived and all hosts know so, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
 // An agent whose place another process has taken stops by itself, once its ranks have gone.
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
@@ -106,7 +109,7 @@ func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpo
 		}
 	}()
 	err = a.serve(ctx, ln)
-	a.announcePauses(hurry)
+	a.finishHandover(hurry)
 	stay, earliest := a.ending.lastStay(), time.Now().Add(leastStay)
 	staying, giveUp := context.WithTimeout(context.Background(), stay)
 	defer giveUp()
@@ -132,11 +135,40 @@ func (a *agent) seeRanksOff(ended context.Context) {
 	a.await(ctx, &a.ending.ranks, func() string { return "the news that this host's ranks have gone" })
 }
 
-// announcePauses waits until the other hosts have heard that jobs are paused. A will might not show them the cause,
-// and the next agent could do nothing for those jobs before they can be reached.
-func (a *agent) announcePauses(hurry context.Context) {
+// finishHandover waits for what the ranks' last quarter of a timeout must not cut short. A rank that has exited cannot send its messages again.
+func (a *agent) finishHandover(hurry context.Context) {
 	ctx, cancel := context.WithTimeout(hurry, a.ending.stay())
 	defer cancel()
+	a.announcePauses(ctx)
+	var delivering sync.WaitGroup
+	delivering.Go(func() {
+		for a.ending.lastStay() < a.ending.stay() && a.ending.hasMessagesUnderWay() && sleep(ctx, 10*time.Millisecond) {
+		}
+	})
+	a.await(ctx, &delivering, func() string { return "the messages of ranks that have gone" })
+}
+
+func (e *ending) hasMessagesUnderWay() bool {
+	e.forgetDelivered()
+	return hasAny(&e.outgoing) || hasAny(&e.delivering)
+}
+
+func (e *ending) noteClosed(stream *braid.Conn) {
+	e.forgetDelivered()
+	e.delivering.Store(stream, nil)
+}
+
+func (e *ending) forgetDelivered() {
+	for stream := range e.delivering.Range {
+		if stream.(*braid.Conn).Ended() {
+			e.delivering.Delete(stream)
+		}
+	}
+}
+
+// announcePauses waits until the other hosts have heard that jobs are paused. A will might not show them the cause,
+// and the next agent could do nothing for those jobs before they can be reached.
+func (a *agent) announcePauses(ctx context.Context) {
 	var telling sync.WaitGroup
 	for lib := range a.ending.paused.Range {
 		telling.Go(func() { _ = lib.(*braid.Job).Shutdown(ctx) }) // the endpoint's own names those that are left

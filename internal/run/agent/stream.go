@@ -139,5 +139,6 @@ func (a *agent) carryOut(socket net.Conn, stream *braid.Conn, greets bool) {
 			stream.Abort()
 		}
 		stream.Close()
+		a.ending.noteClosed(stream)
 	})
 }

@@ -68,7 +68,7 @@ def connect(path: str) -> socket.socket:
     return agent
 
 
-def _reach(path: str) -> socket.socket:
+def _reach(path: str, connect: Callable[[str], socket.socket]) -> socket.socket:
     """Connect. An agent that this process's other connections expect to be restarted is waited for as they do."""
     began = time.monotonic()
     while True:
@@ -123,6 +123,8 @@ def read(agent: socket.socket) -> dict[str, Any] | None:
 class Connection:
     """One rank's connection. Threads may share it."""
 
+    _connect = staticmethod(connect)
+
     def __init__(self, path: str | None, timeout: float = _USUAL_TIMEOUT) -> None:
         self.path = agent_path(path)
         self.timeout: Callable[[], float] = lambda: timeout  # see ask
@@ -131,7 +133,7 @@ class Connection:
         self.sign: int | None = None  # see sign_for
         self._ids = itertools.count(1)
         self._unanswered: dict[int, Request] = {}
-        self._socket = _reach(self.path)
+        self._socket = _reach(self.path, self._connect)
         self._changes = Changes()
         self._closed = False  # by this end
         self._ended = False  # no more replies will come

@@ -16,12 +16,16 @@ from .errors import AgentError, BraidError, from_reply
 
 log = logging.getLogger("braid")
 
+_STOPPING = "~"  # ends the name of the socket on which an agent that is waiting for a step still takes joins
+
 
 class LastingConnection(Connection):
     """The agent's last packet is a ticket. With it the thread that reads joins the job again, and repeats what was not answered.
 
     Meanwhile requests only queue, so callers see a delay, which their own timeouts bound. An agent that dies gives no ticket.
     """
+
+    was_ever_made = False  # by this process
 
     def __init__(self, path: str | None, timeout: float) -> None:
         self._sending = threading.Lock()  # for the next one, the socket, and the order of requests
@@ -34,6 +38,14 @@ class LastingConnection(Connection):
         self._pauses = False  # its job does, for any host's restart
         self._moves = 0
         super().__init__(path, timeout)
+        LastingConnection.was_ever_made = True
+
+    @staticmethod
+    def _connect(path: str) -> socket.socket:
+        try:
+            return connect(path)
+        except FileNotFoundError:
+            return connect(path + _STOPPING)
 
     def close(self, goodbye: bool = True) -> None:
         super().close(goodbye and not self._moving)
@@ -106,7 +118,7 @@ class LastingConnection(Connection):
     def _rejoin(self, joins: list[dict[str, Any]]) -> bool:
         hello = {"type": "hello", "version": VERSION}
         with suppress(OSError):
-            old, self._socket = self._socket, connect(self.path)
+            old, self._socket = self._socket, (connect if joins else self._connect)(self.path)
             old.close()
             for request, fd in [(hello, None), *(({"type": "map"}, fd) for fd in self._segments), *((join, None) for join in joins)]:
                 if self._closed:  # perhaps before this socket was there to be shut

@@ -138,7 +138,6 @@ def test_a_death_after_a_goodbye_is_told(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_death_after_a_goodbye_loses_a_new_group", tmp_path / "store"], seats(1))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: death-before-a-new-group")
 def test_a_death_after_a_goodbye_is_told_though_its_agent_ends(bare_lab, tmp_path):
     script = tmp_path / "dies.py"
     script.write_text(

@@ -77,7 +77,9 @@ type agent struct {
 	ctx      context.Context // ends when the agent stops
 	running  sync.WaitGroup
 	ending   ending
+	late     latecomers
 
+	socket     string
 	folder     string       // of its socket
 	ports      sync.Map     // the rank that listens on each
 	joining    atomic.Int32 // ranks that outlast the agent, and have neither an answer nor word of its restart
@@ -101,7 +103,8 @@ func (a *agent) serve(ctx context.Context, ln *net.UnixListener) error {
 	defer a.running.Wait()
 	defer cancel()
 	defer ln.Close()
-	note := ln.Addr().String() + stoppedSuffix
+	a.socket = ln.Addr().String()
+	note := a.socket + stoppedSuffix
 	os.Remove(note) // there is none, unless this agent is a successor
 	context.AfterFunc(ctx, func() {
 		if context.Cause(ctx) != ErrCommandEnded && context.Cause(ctx) != braid.ErrReplaced {
@@ -109,13 +112,19 @@ func (a *agent) serve(ctx context.Context, ln *net.UnixListener) error {
 		}
 		ln.Close()
 	})
+	err := a.accept(ctx, ln)
+	if ctx.Err() == nil {
+		return err
+	}
+	a.seeRanksOff(ctx)
+	return nil
+}
+
+// accept serves the ranks that connect, until ln is closed.
+func (a *agent) accept(ctx context.Context, ln *net.UnixListener) error {
 	for {
 		conn, err := limit.Accept(ctx, ln.AcceptUnix)
 		if err != nil {
-			if ctx.Err() != nil {
-				a.seeRanksOff(ctx)
-				return nil
-			}
 			return fmt.Errorf("accept a rank: %w", err)
 		}
 		if err := checkPeer(conn); err != nil {

@@ -33,6 +33,7 @@ type question struct {
 	Hold *uint64 `json:"hold,omitempty"`
 	Call *uint64 `json:"call,omitempty"` // the number of a roll call
 	Port uint16  `json:"port,omitempty"`
+	Died string  `json:"died,omitempty"` // news that no step has carried: see tellOfDeath
 
 	Order *order `json:"order,omitempty"`
 }
@@ -109,6 +110,8 @@ func (a *agent) answer(l *line, born time.Time) {
 		a.mu.Unlock()
 		var reply answer
 		switch {
+		case q.Died != "" && j != nil:
+			j.death.Store(&q.Died)
 		case q.Call == nil && q.Hold == nil && q.Order == nil:
 			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
 			reply.Here = j != nil && !a.restarting.Load() && !j.lacksRank()

@@ -91,11 +91,29 @@ type pauser struct {
 	lines   map[braid.Addr]*line
 }
 
-// findCut returns once all the jobs are held at steps that have not been seen, or when its patience ends. A step that has been seen
-// must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has. If that goes round in a circle, steps are split (split.go).
-func findCut(jobs []*pauser, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func newPauser(j *job) *pauser { return &pauser{job: j, lines: map[braid.Addr]*line{}} }
+
+// holdAll finds a cut of the jobs and of any that it has to let in, and returns them all.
+func (a *agent) holdAll(jobs []*pauser) []*pauser {
+	ctx, cancel := context.WithTimeout(context.Background(), a.ending.stay())
 	defer cancel()
+	stop := func() {}
+	expect := sync.OnceFunc(func() { stop = a.expectLatecomers() })
+	hasLatecomers := func() bool {
+		expect()
+		return hasAny(&a.late.waiting)
+	}
+	for !findCut(ctx, jobs, hasLatecomers) {
+		jobs = append(jobs, a.letIn(ctx, jobs)...)
+	}
+	stop()
+	return jobs
+}
+
+// findCut returns true once all the jobs are held at steps that have not been seen, or when ctx ends. A step that has been seen
+// must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has. If that goes round in a circle, steps are split (split.go).
+// While a step lasts it keeps asking whether to give way, and then returns false.
+func findCut(ctx context.Context, jobs []*pauser, givesWay func() bool) bool {
 	for released, tries := jobs, 0; len(released) > 0 && ctx.Err() == nil; tries++ {
 		if tries >= splitAfter {
 			each(jobs, func(p *pauser) { p.split(ctx) })
@@ -111,11 +129,21 @@ func findCut(jobs []*pauser, patience time.Duration) {
 			if len(resting) == len(held) {
 				break
 			}
+			if givesWay() {
+				return false
+			}
 			each(resting, func(p *pauser) { p.release(ctx) })
 			released = append(released, resting...)
 			held = slices.DeleteFunc(held, func(p *pauser) bool { return slices.Contains(resting, p) })
 		}
 	}
+	return true
+}
+
+func (p *pauser) isBusy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.restsLocked()
 }
 
 func (p *pauser) restsLocked() bool {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -34,6 +35,8 @@ type job struct {
 	lib     *braid.Job
 	joinErr error
 	groups  []int // by local rank
+
+	death atomic.Pointer[string] // see tellOfDeath
 
 	mu sync.Mutex // after agent.mu; also guards the job's steps
 	resumption

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/braid-net/braid"
 )
 
 // This is the part in resume.go of the agent that stops.
@@ -35,7 +33,7 @@ func (a *agent) handOver() {
 		switch {
 		case j.joinErr != nil:
 		case j.spec.Outlasts:
-			jobs = append(jobs, &pauser{job: j, lines: map[braid.Addr]*line{}})
+			jobs = append(jobs, newPauser(j))
 		case j.elastic():
 			pausing.Go(func() {
 				if j.retire() {
@@ -45,7 +43,7 @@ func (a *agent) handOver() {
 		}
 	}
 	pausing.Go(func() {
-		findCut(jobs, a.ending.stay())
+		jobs = a.holdAll(jobs)
 		each(jobs, func(p *pauser) {
 			if p.pause() {
 				p.giveTickets()

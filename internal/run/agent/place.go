@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -138,6 +140,9 @@ func (j *job) vacate(rank int, died bool) {
 		}
 		if j.spec.NoRejoin {
 			j.announceDeparture(rank, why)
+			if died && strings.HasSuffix(j.whoHasGone(), " left") {
+				j.tellOfDeath(why.Detail)
+			}
 		} else if s := j.stepOf(rank); died || isClosed(s.wanted) {
 			s.abortFor(why)
 			j.settle(rank)
@@ -176,6 +181,22 @@ func (j *job) announceDeparture(rank int, why reason) {
 			return
 		}
 	}
+}
+
+// tellOfDeath tells each host directly, as far as it can be reached. Only a job's first departure aborts a step,
+// and if that was a goodbye, the other ranks may be going on in groups of their own.
+func (j *job) tellOfDeath(who string) {
+	j.death.Store(&who)
+	ctx, cancel := context.WithTimeout(j.ctx, leastStay)
+	defer cancel()
+	each(j.others(), func(host braid.Addr) { j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Died: who}) })
+}
+
+func (j *job) whoHasGone() string {
+	if who := j.death.Load(); who != nil {
+		return *who
+	}
+	return whoHasGone(j.lib.LastAbort())
 }
 
 // settle waits for the outcome of a departed rank's step. If no rank is left to

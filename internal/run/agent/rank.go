@@ -216,7 +216,7 @@ func (r *rank) hello(version int) (reply, error) {
 		}
 	}
 	if r.group != nil {
-		answer.Gone, answer.Over = whoHasGone(r.job.lib.LastAbort()), r.job.isOver()
+		answer.Gone, answer.Over = r.job.whoHasGone(), r.job.isOver()
 	}
 	return answer, nil
 }
@@ -251,7 +251,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 		done = sync.OnceFunc(func() { r.agent.joining.Add(-1) })
 	}
 	defer done()
-	if r.agent.isTooLateFor(spec, nil) {
+	if r.agent.isTooLateFor(spec, nil) && !r.agent.letsIn(r, spec) {
 		return r.deferJoin(spec, done)
 	}
 	shared := spec

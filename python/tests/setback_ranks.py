@@ -118,26 +118,6 @@ def leave_together():
     os._exit(0)
 
 
-@contextlib.contextmanager
-def known_issue(failure):
-    """The test fails if it shows at any rank, whereupon all leave."""
-    shown = Path(STORE).with_name("shown")
-
-    def leave_when_shown():
-        while not shown.exists():
-            time.sleep(0.05)
-        os._exit(0)
-
-    threading.Thread(target=leave_when_shown, daemon=True).start()
-    try:
-        yield
-    except failure:
-        shown.touch()
-    finally:
-        if shown.exists():
-            os._exit(0)
-
-
 # DDP's buckets.
 
 
@@ -531,7 +511,7 @@ def make_a_group_while_an_agent_restarts():
     Path(STORE).with_name(f"ready-{RANK}").touch()
     while not Path(STORE).with_name("stopping").exists():
         time.sleep(0.05)
-    dist.new_group([0, WORLD - 1])
+    return dist.new_group([0, WORLD - 1])
 
 
 def a_group_is_made_after_a_forward_pass():
@@ -543,11 +523,30 @@ def a_group_is_made_after_a_forward_pass():
 
 
 def a_group_is_made_inside_a_step():
-    with known_issue(()):
-        braid.torch.begin()
-        count(1)
-        make_a_group_while_an_agent_restarts()
-        braid.torch.commit()
+    braid.torch.begin()
+    count(1)
+    groups = [make_a_group_while_an_agent_restarts()] * (RANK in (0, WORLD - 1))
+    count(2)
+    groups.append(dist.new_group())
+    for group in groups:
+        count(3, group)
+    braid.torch.commit()
+    while not Path(STORE).with_name("restarted").exists():
+        time.sleep(0.05)
+    for group in [*groups, None]:
+        count(4, group)
+
+
+def a_group_is_being_made_inside_a_step():
+    """The last rank is waiting for the others in its join as its agent is stopped."""
+    braid.torch.begin()
+    count(1)
+    threading.Timer(1, Path(STORE).with_name(f"ready-{RANK}").touch).start()
+    while not (LAST or Path(STORE).with_name("stopping").exists()):
+        time.sleep(0.05)
+    count(2, group := dist.new_group())
+    braid.torch.commit()
+    count(3, group)
 
 
 def a_future_is_waited_for_by_jit():

@@ -118,6 +118,26 @@ def test_what_cannot_be_put_back_is_refused(lab, tmp_path, kind, change, words):
     assert failed(run(lab, tmp_path, train, kind=kind, change=change, fails_in=[1]), "JobLostError", words)
 
 
+def mixture_of_experts():
+    from transformers import MixtralConfig, MixtralForCausalLM
+
+    ends, sizes = [], {"vocab_size": 8, "hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1}
+    config = MixtralConfig(**sizes, num_attention_heads=2, num_key_value_heads=2, output_router_logits=True)
+    for tries in 1, 3:
+        torch.manual_seed(0)
+        model, tokens = wrap(MixtralForCausalLM(config), "ddp"), batch(0).argsort()
+        for _ in range(tries):
+            braid.torch.iteration(tries)
+            model.zero_grad()
+            (outputs := model(tokens, labels=tokens)).loss.backward()
+        ends.append([outputs.router_logits, shards(weight.grad for weight in model.parameters())])
+    torch.testing.assert_close(*ends)
+
+
+def test_the_hooks_that_transformers_adds_in_a_first_pass_may_stay(lab, tmp_path):
+    results(lab, tmp_path, mixture_of_experts, patience=300)
+
+
 def beside_what_is_wrapped(kind):
     model = Stateful("moves_frozen_weights")
     if kind == "ddp":

@@ -7,6 +7,9 @@ from typing import Any
 import torch
 
 _PYTORCHS = vars(torch.nn.Module()).keys() - {"_buffers", "_non_persistent_buffers_set"}
+# The first pass in which Transformers records outputs adds hooks, and marks the model.
+# They do nothing unless a pass asks, so both may stay.
+_RECORDERS, RECORDERS_MARK = "transformers.utils.output_capturing", "_output_capturing_hooks_installed"
 
 
 def own_state(module: torch.nn.Module) -> list[Any]:
@@ -26,7 +29,8 @@ def scripted_state(module: Any) -> dict[str, Any]:
 def outline(module: torch.nn.Module) -> object:
     """It compares equal for as long as the module has the same children, as many hooks, and parameters of the same names."""
     hooks = module._forward_pre_hooks, module._forward_hooks, module._backward_pre_hooks, module._backward_hooks
-    return dict(module._modules), list(map(len, hooks)), {name for name, value in module._parameters.items() if value is not None}
+    counts = [sum(getattr(hook, "__module__", "") != _RECORDERS for hook in kind.values()) for kind in hooks]
+    return dict(module._modules), counts, {name for name, value in module._parameters.items() if value is not None}
 
 
 def own_parameters(module: torch.nn.Module) -> list[Any]:

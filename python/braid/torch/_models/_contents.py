@@ -60,8 +60,11 @@ class Contents:
 
     @torch.no_grad()
     def put_back(self) -> None:
+        marked = [module for module in self._outlines if vars(module).get(_modules.RECORDERS_MARK)]
         for undo in self._undos:
             undo()
+        for module in marked:
+            setattr(module, _modules.RECORDERS_MARK, True)
 
     def _save_module(self, module: torch.nn.Module) -> list[Any]:
         """Returns what it holds."""

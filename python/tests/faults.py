@@ -3,12 +3,14 @@
 import contextlib
 import functools
 import itertools
+import threading
 from unittest import mock
 
 import pytest
 import torch.distributed as dist
 
 import braid
+from braid._mail import Mailbox
 from braid.torch._steps import _pipeline
 
 
@@ -40,6 +42,17 @@ def at_vote(nth, action, here=True):
 
     with mock.patch.object(braid.Step, "commit", counted):
         yield
+
+
+@contextlib.contextmanager
+def stalled_sends():
+    """This rank's messages are not written until the block ends, as when its agent takes no more."""
+    write, ended = Mailbox._write, threading.Event()
+    with mock.patch.object(Mailbox, "_write", lambda *args: ended.wait() and write(*args)):
+        try:
+            yield
+        finally:
+            ended.set()
 
 
 def abort(step):

@@ -1,15 +1,18 @@
 """Drawn scripts give Gloo's weights and buffers, whether or not their steps abort.
 
-They have penalties, frozen and moved weights, buffers that appear or grow, several models, calls in hooks and recomputed layers.
+They have penalties, frozen and moved weights, buffers that appear or grow, several models, calls in hooks,
+recomputed layers and sends that time out.
 """
 
 import contextlib
 import random
+from datetime import timedelta
 
+import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENT
-from faults import abort, abort_at_call, at_vote
+from faults import abort, abort_at_call, at_vote, stalled_sends
 from test_model_state import RESTORABLE, Stateful
 from torch.utils.checkpoint import checkpoint
 from worlds import PAIR, TWO_BY_TWO, batch, check_like_gloo, on_braid, shards, wrap
@@ -49,8 +52,27 @@ class Model:
         return early + self.wrapped(batch(number)) + (self.penalty() if penalty == "late" else 0)
 
 
+def send_and_go_on(tensor, draw, tag):
+    """The sender changes its tensor as soon as the call has ended, though that may have timed out. The receiver adds it."""
+    (sender, receiver), times_out = draw.sample(range(dist.get_world_size()), 2), draw.random() < 0.5
+    if dist.get_rank() == receiver:
+        dist.recv(message := torch.empty_like(tensor), sender, tag=tag)
+        tensor += message
+    elif dist.get_rank() == sender and times_out and on_braid():
+        with stalled_sends():
+            with pytest.raises(braid.BraidError, match="Timed out"):
+                dist.isend(tensor, receiver, tag=tag).wait(timedelta(milliseconds=1))
+            tensor.neg_()
+            with pytest.raises(braid.BraidError, match="another tag"):
+                dist.send(tensor, receiver, tag=tag)
+    elif dist.get_rank() == sender:
+        dist.send(tensor, receiver, tag=tag)
+        tensor.neg_()
+
+
 def train(seed):
-    draw = random.Random(seed)
+    draw, between = random.Random(seed), random.Random(f"between {seed}")
+    notes = batch(seed)
     kind = draw.choice(["ddp", "hsdp", "hsdp", "sharded"])
     models = [Model(draw, kind) for _ in range(draw.choice([1, 1, 2]))]
     optimizer = torch.optim.SGD([weight for model in models for weight in model.weights], 0.01, momentum=0.5)
@@ -72,7 +94,10 @@ def train(seed):
         optimizer.step()
         for model in models:
             model.module.teacher.weight.detach().mul_(0.9)
-    return [shards(model.module.state_dict().values()) for model in models]
+        braid.torch.iteration((seed, i, "after"))
+        if between.random() < 0.5:
+            send_and_go_on(notes, between, 3 * seed + i)
+    return [notes, *(shards(model.module.state_dict().values()) for model in models)]
 
 
 def train_all(seeds):

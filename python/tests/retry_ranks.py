@@ -113,10 +113,11 @@ def a_pass_does_not_join_one_that_was_cut_short():
     def fail(gradient):
         raise KeyboardInterrupt
 
-    weight, totals = torch.ones(1, requires_grad=True), []
+    model, totals = DistributedDataParallel(torch.nn.Linear(1, 1)), []
 
     def a_pass(cut):
-        early = weight * 2
+        with model.no_sync():
+            early = model(torch.ones(1))
         late = early * 2
         totals.append(mine(1))
         late.register_hook(lambda gradient: dist.all_reduce(totals[-1]))
@@ -124,6 +125,7 @@ def a_pass_does_not_join_one_that_was_cut_short():
             early.register_hook(fail)
         late.backward()
 
+    new_iteration()
     with pytest.raises(KeyboardInterrupt) as kept:  # and with it the pass's frames
         a_pass(cut=True)
     with pytest.raises(braid.BraidError, match="settle"):
@@ -761,6 +763,7 @@ def a_death_after_a_goodbye_loses_a_new_group():
         os._exit(0)
     time.sleep(max(0, agents_are_old - time.monotonic()))
     began = time.monotonic()
+    dist.group.WORLD.layout.missed = lambda *unused: ""  # so that only a dial can show it
     with mock.patch("braid.torch._layout._LAST_JOIN", 0.5), pytest.raises(braid.JobLostError, match="west/0 has gone"):
         dist.new_group([0, 1], timeout=timedelta(seconds=90))
     assert time.monotonic() - began < 4

@@ -14,6 +14,7 @@ queue for each calling thread. A callback that ran after an abort spoilt the ret
 **Open.** So a call on another group also waits for the callback. Letting it pass would be right only if the callback makes no call there, which cannot be known before it has run.
 Refusing the callback's call afterwards, as with a message, comes too late: the call that passed has by then been summed with that of another rank's callback. Holding back its vote until the callback has run keeps the deadlock.
 Marking callbacks' calls would make that sum an abort, but then every script whose callback uses another group would fail or not by chance, where now it works.
+Letting the call pass after some seconds would fail the same scripts in every outage. Only a deadlock is safe to break: another rank is blocked on the second group, and has not made the first call. Nothing tells ranks what the others wait for, and that was not built.
 
 **Cost.** One more thread. A callback cannot retry its own call.
 

@@ -2,17 +2,19 @@
 
 A stream begins with the names of both mailboxes, and carries nothing more until the receiver has said that it reads it. When the agent
 at either end is being restarted, the sender ends the stream between two messages, waits until the receiver has read that end, and dials again.
-So no message is in an agent that stops.
+So no message is in an agent that stops. A stream that has a notice in place of the second name only asks whether that has been posted.
 """
 
 from __future__ import annotations
 
+import hashlib
 import math
 import socket
 import struct
 import threading
 import time
 import uuid
+from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Callable
@@ -31,7 +33,9 @@ _BEGIN, _END = -1, -2
 _PROBE_EVERY = 2.0  # seconds
 _UNANSWERED = 5.0  # seconds for which a dial has waited, before it is put down to a rank that is known to have gone
 _NAME = 32  # bytes
-_READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
+_READING, _UNKNOWN, _MOVING, _POSTED = b"r", b"u", b"m", b"p"  # all that a receiver says
+_NOTICE = b"?"  # with which no name begins
+_MOST_NOTICES = 128
 
 
 @dataclass(eq=False)
@@ -92,6 +96,7 @@ class Mailbox:
         self._sends: set[Delivery] = set()  # that are not done
         self._origins: dict[bytes, _Origin] = {}
         self._dials: dict[object, tuple[str, float]] = {}  # that are under way: to which address, and since when
+        self._notices: deque[bytes] = deque(maxlen=_MOST_NOTICES)
         self._closed = False
         self._lock = threading.Lock()  # for the next eight, and to give a route its stream
         self.abandoned: set[tuple[int, str, int]] = set()  # the groups, addresses and tags of sends that have timed out
@@ -147,6 +152,24 @@ class Mailbox:
                 self._give_up(delivery, f"{peer} cannot be reached, and {who}")
         if delivery.error is not None:
             raise delivery.error
+
+    def withdraw(self, delivery: Delivery, error: Exception) -> None:
+        """Have a receive fail, unless it has taken its message."""
+        with self._lock:
+            if delivery in self._awaited:
+                self._awaited.remove(delivery)
+                self._finish(delivery, error)
+
+    def post(self, notice: str) -> None:
+        """For any mailbox that asks."""
+        self._notices.append(_in_place_of_a_name(notice))
+
+    def is_posted(self, notice: str, address: str) -> bool:
+        """Ask another mailbox. It waits for as long as that cannot be reached."""
+        with suppress(OSError, BraidError), self._call(self._connection, address) as stream:
+            stream.sendall(address[:_NAME].encode() + _in_place_of_a_name(notice), socket.MSG_NOSIGNAL)
+            return stream.recv(1) == _POSTED
+        return False
 
     def close(self, timeout: float) -> None:
         """Wait that long to hand the agent all that is being sent, or for its receivers to have it if that agent is stopping."""
@@ -318,6 +341,8 @@ class Mailbox:
             names = _read_exactly(stream, 2 * _NAME).tobytes()
             if names[:_NAME] != self._name.encode():
                 return stream.sendall(_UNKNOWN, socket.MSG_NOSIGNAL)
+            if names[_NAME:].startswith(_NOTICE):
+                return stream.sendall(_POSTED * (names[_NAME:] in list(self._notices)), socket.MSG_NOSIGNAL)
             with self._lock:
                 if self._moving or connection is not self._connection:
                     return  # the agent breaks the stream when this mailbox leaves it
@@ -409,6 +434,10 @@ class Mailbox:
             self._finish(delivery, error)
         else:
             self._finish(delivery)
+
+
+def _in_place_of_a_name(notice: str) -> bytes:
+    return (_NOTICE + hashlib.sha256(notice.encode()).digest())[:_NAME]
 
 
 def _open(connection: Connection, kind: str, **fields: object) -> socket.socket:

@@ -1,6 +1,7 @@
 """A script's own calls inside a backward pass."""
 
 import contextlib
+import functools
 import os
 import weakref
 
@@ -120,11 +121,31 @@ def test_a_bucket_does_not_wait_for_a_neighbour_that_uses_other_parameters(lab, 
     check_like_gloo(lab, tmp_path, unused_beside_another_group, TWO_BY_TWO)
 
 
-def beside_a_model():
-    DistributedDataParallel(network())
-    return in_a_hook_or_afterwards()
+def beside_a_model(script):
+    model, ends = DistributedDataParallel(network()), []
+    for i in range(3):
+        ends.append(script())
+        loss = model(batch(i)).sum()
+        ends.append(script())
+        loss.backward()
+    return ends + shards(weight.grad for weight in model.parameters())
+
+
+@pytest.mark.parametrize("script", [tied_stages, in_a_hook_or_afterwards])
+def test_a_call_beside_a_model_may_be_in_a_hook_or_afterwards(lab, tmp_path, script):
+    check_like_gloo(lab, tmp_path, functools.partial(beside_a_model, script))
+
+
+def in_a_models_pass():
+    model = DistributedDataParallel(network())
+    loss = model(batch(0)).sum()
+    if dist.get_rank():
+        dist.all_reduce(torch.ones(1))
+    else:
+        loss.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+    loss.backward()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: calls-in-hooks-join-the-pass")
-def test_a_call_beside_a_model_may_be_in_a_hook_or_afterwards(lab, tmp_path):
-    results(lab, tmp_path, beside_a_model)
+def test_a_call_may_be_in_a_models_pass_or_before_it(lab, tmp_path):
+    results(lab, tmp_path, in_a_models_pass)

@@ -1,7 +1,16 @@
 """Retries that were once refused, and one that still is. See journal/bugs/retries-that-are-refused.md."""
 
+import contextlib
+import itertools
+
 import pytest
+import torch
+import torch.distributed as dist
 from conftest import run_ranks, seats
+from sites import failed
+from worlds import results, run
+
+import braid.torch
 
 
 def test_a_signal_among_shards_is_retried(lab, tmp_path):
@@ -24,6 +33,40 @@ def test_a_signal_beside_a_model_on_part_of_the_world_repeats_no_call(lab, tmp_p
 def test_a_model_beside_a_group_in_the_site_is_retried(lab, tmp_path):
     case, layout = "a_model_beside_a_group_in_the_site_is_retried", {"east": [0, 1], "north": [0, 1]}
     run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], layout, env=lambda rank: {"BRAID_JOB": "native"})
+
+
+def pass_along(sends_first):
+    """The first rank stops before its message, or between two."""
+    rank, sums = dist.get_rank(), []
+    for i in range(2):
+        for tries in itertools.count():
+            with contextlib.suppress(braid.AbortedError):
+                braid.torch.iteration(i)
+                dist.barrier()
+                value = torch.tensor(10 * i + tries)
+                if rank == tries == 0:
+                    if sends_first:
+                        dist.send(value, 1)
+                    if i:
+                        braid.torch.begin()
+                        braid.torch.abort("no")
+                    continue
+                for _ in range(2 * (rank > 0)):
+                    dist.recv(value, rank - 1)
+                for _ in range(2 * (rank + 1 < dist.get_world_size())):
+                    dist.send(value, rank + 1)
+                dist.all_reduce(value)
+                break
+        sums.append(value.item())
+    return sums
+
+
+def test_ranks_that_wait_for_a_message_are_sent_back(lab, tmp_path):
+    assert results(lab, tmp_path, pass_along, {"east": [0], "west": [0, 0]}, sends_first=False) == [[3, 33]] * 3
+
+
+def test_their_retry_is_refused_if_an_earlier_message_has_come(lab, tmp_path):
+    assert failed(run(lab, tmp_path, pass_along, sends_first=True), "JobLostError", "such a message")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")

@@ -133,3 +133,22 @@ def test_megatron_compares_the_sites_weights(lab, tmp_path):
     refused = "__import__('pytest').raises(braid.DivergedError, finalize_model_grads, [model])\n    break"
     changes = {"manual_seed(0)": "manual_seed(dist.get_rank())", "finalize_model_grads([model])": refused}
     run(lab, EXAMPLES / "without_gpu.py", variant(tmp_path, "train_megatron.py", changes), layout={"east": [0], "west": [0]})
+
+
+ALONE = """
+import lightning, pytest, torch, braid.torch
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters())
+pytest.raises(ValueError, lightning.Fabric(devices=1).backward, model(torch.ones(1))).match("by itself")
+torch.distributed.init_process_group("gloo")
+optimizer.step()
+pytest.raises(ValueError, optimizer.step).match("by itself")
+with braid.join("by hand", hosts={"east": [0], "west": [0]}) as job:
+    job.barrier()
+optimizer.step()
+"""
+
+
+def test_a_world_of_one_site_is_refused(lab):
+    run(lab, "-c", ALONE, layout={"east": [0], "west": [0]})

@@ -34,6 +34,7 @@ def hsdp(model: torch.nn.Module) -> Sync:
     group = _group_of(ranks)
     teams = [_count_teams(unit, ranks, group.layout) for unit in units]
     group.reserve_for_this_thread()
+    group.sync.has_model = True
     reduce_across_sites(units, group.sync, teams)
     return group.sync
 

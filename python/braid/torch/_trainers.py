@@ -7,30 +7,21 @@ does after its last pass, and sites that have the same weights but have resumed 
 from __future__ import annotations
 
 import functools
-import os
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from ..errors import AgentError
-from ..job import locate
+from ._alone import refuse_to_train_alone
 from ._compat import trainers
 from ._compat.groups import ProcessGroup, wrap
 from ._models import _ddp, _guard
 from ._models._guard import Guard, Named, digest
 from ._models._start import Start
 from ._models._written import renormed_in
-from ._steps.sync import has_any_sync
-
-_ALONE = (
-    "BRAID_SITES names several sites, but the trainer's world lies in one, which would train by itself: "
-    'call torch.distributed.init_process_group("braid") first, or unset BRAID_SITES'
-)
 
 _guards: weakref.WeakKeyDictionary[torch.nn.Module, dict[Any, Guard]] = weakref.WeakKeyDictionary()  # by model and group
 _first_digests: weakref.WeakKeyDictionary[torch.nn.Module, dict[str, int]] = weakref.WeakKeyDictionary()
@@ -43,6 +34,8 @@ def guard_all() -> None:
     trainers.WhenImported("megatron.core.distributed.distributed_data_parallel", _guard_megatron)
     for package in "lightning.pytorch", "pytorch_lightning":
         trainers.WhenImported(f"{package}.strategies", _guard_lightning)
+    for package in "lightning.fabric", "lightning_fabric":
+        trainers.WhenImported(f"{package}.fabric", _guard_fabric)
 
 
 def _first(check: Callable[[Any], None]) -> Callable[..., Any]:
@@ -96,23 +89,12 @@ def _replicated(model: torch.nn.Module, experts: bool = False) -> list[tuple[str
     return [(name, first.get(name, each)) for name, each in named if getattr(each, "allreduce", True) != experts]
 
 
-@functools.cache
-def _refuse_to_train_alone() -> None:
-    """Only BRAID_SITES shows that a script which never names Braid was meant for several sites."""
-    if "," not in os.environ.get("BRAID_SITES", "").strip(", ") or has_any_sync():
-        return
-    sites: list[str | None] = [None]
-    with suppress(AgentError):
-        sites = [locate()[0]]
-    if dist.is_initialized():
-        sites *= dist.get_world_size()
-        dist.all_gather_object(sites, sites[0])
-    if None not in sites and len(set(sites)) == 1:
-        raise ValueError(_ALONE)
-
-
 def _guard_accelerate(module: Any) -> None:
-    wrap(module.Accelerator, "backward", _first(lambda accelerator: _refuse_to_train_alone()))
+    wrap(module.Accelerator, "backward", _first(lambda accelerator: refuse_to_train_alone()))
+
+
+def _guard_fabric(module: Any) -> None:
+    wrap(module.Fabric, "backward", _first(lambda fabric: refuse_to_train_alone()))
 
 
 def _guard_transformers(module: Any) -> None:
@@ -166,7 +148,7 @@ def _guard_lightning(strategies: Any) -> None:
     def begin(strategy: Any) -> None:
         if getattr(strategy, "process_group_backend", None) == "braid":
             trainers.refuse_another_world()
-        _refuse_to_train_alone()
+        refuse_to_train_alone()
         _compare(dist.group.WORLD, lambda: [("the trainer's global_step", strategy.lightning_module.global_step)])
 
     wrap(strategies.Strategy, "on_train_start", _first(begin))
@@ -192,7 +174,7 @@ def _guard_deepspeed(module: Any) -> None:
         theirs(engine)
 
     def before_update(engine: Any) -> None:
-        _refuse_to_train_alone()
+        refuse_to_train_alone()
         _compare_if_due(engine, engine.seq_data_parallel_group, lambda: _state_of_engine(engine))
 
     trainers.around_deepspeeds_broadcast(module.DeepSpeedEngine, broadcast)
@@ -205,7 +187,7 @@ def _guard_megatron(module: Any) -> None:
     def finish(theirs: Callable[..., None], model: Any, /, *args: Any, **kwargs: Any) -> None:
         """That is before the update, in which the distributed optimizer would make one model of the sites' different ones."""
         theirs(model, *args, **kwargs)
-        _refuse_to_train_alone()
+        refuse_to_train_alone()
         _compare_if_due(model, model.dp_cp_group, lambda: _replicated(model))
         if model.expert_parallel_buffers:
             _compare_if_due(model, model.expt_dp_group, lambda: _replicated(model, experts=True))

@@ -23,7 +23,7 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _compat, _ray, _trainers
+from . import _alone, _compat, _ray, _trainers
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -38,7 +38,7 @@ from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration
 from ._steps._tries import Script
-from ._steps._work import CoalescedWork, MessageWork, Work, in_seconds
+from ._steps._work import CoalescedWork, MessageWork, ReceiveInTry, Work, in_seconds
 from ._steps.sync import Sync, end_forward_steps
 from ._store import GroupStore, serve
 
@@ -90,6 +90,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
         self._script = _scripts.setdefault(dist.group.WORLD or self, Script())
+        if owns_mailbox:
+            self._script.on_retry = self._mailbox.post
         self._is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
@@ -129,7 +131,6 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         """
         self._trainer = caller()
         self.sync.claim()
-        self.sync.has_model = True
 
     def keep_next_all_reduce(self, keeper: list[Work]) -> None:
         """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
@@ -347,7 +348,11 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         def who_has_gone() -> str:
             return self.layout.missed([delivery.peer], self.sync.job)
 
-        work = MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        position = self.sync.position
+        kind = ReceiveInTry if delivery.take and delivery.address and position.is_named else MessageWork
+        work = kind(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
+        if isinstance(work, ReceiveInTry):
+            work.belong_to(position, (self._number, "recv", delivery.peer, delivery.tag), self.layout.cards[delivery.peer].site)
         if caller() in self._coalescing:
             self._coalescing[caller()].works.append(work)
         return work
@@ -492,6 +497,7 @@ _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.trainers.let_name_the_backend()
 _compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()
+_alone.watch_new_optimizers()
 _unwrapped.follow_new_optimizers()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
     _start.follow_loads()

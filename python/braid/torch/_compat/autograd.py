@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import functools
 import sys
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
 
 NO_PASS = -1
+
+_thread = threading.local()  # its "is_nested" says that its last pass was begun inside another
 
 
 def backward_pass() -> int:
@@ -31,6 +34,15 @@ def in_autograd_node() -> bool:
     return torch._C._current_autograd_node() is not None
 
 
+def may_reach(parameters: Iterable[torch.Tensor]) -> bool:
+    """Whether this thread's pass may give any of them a gradient. One that is inside another cannot tell what that will do."""
+    nodes = (torch.autograd.graph.get_gradient_edge(each).node for each in parameters if each.requires_grad)
+    try:
+        return getattr(_thread, "is_nested", False) or any(map(torch._C._will_engine_execute_node, nodes))
+    except RuntimeError:  # autograd.grad() has been asked for that one's
+        return True
+
+
 def after_backward(callback: Callable[[], None]) -> None:
     """Run the callback as the pass ends, after those that are queued already."""
     torch.autograd.Variable._execution_engine.queue_callback(callback)
@@ -43,12 +55,16 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
 
     @functools.wraps(run)
     def running(*args: Any, **kwargs: Any) -> Any:
+        was_nested = getattr(_thread, "is_nested", False)
         try:
+            _thread.is_nested = in_backward()
             return run(*args, **kwargs)
         except Exception:
             if not in_backward():
                 callback()
             raise
+        finally:
+            _thread.is_nested = was_nested
 
     torch.autograd._engine_run_backward = running
 

@@ -272,6 +272,9 @@ class _Model(Recoverer):
             self.buckets.forget(ddp)
             self._expects_gradients = False
 
+    def is_in_pass(self) -> bool:
+        return _compat.autograd.may_reach(self._module.parameters())
+
     def recover(self, setback: Setback) -> None:
         self._has_failed |= setback.failed
         self._is_undone |= setback.spoilt_forward and self._in_iteration

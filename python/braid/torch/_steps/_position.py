@@ -86,10 +86,16 @@ class Position:
         self.has_called = self.has_updated = self.has_settled = self.has_failed = self.is_uneven = False
         self._steps: Counter[object] = Counter()  # by group, those begun in this try
         self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
+        self._started: Counter[object] = Counter()  # by kind, how many in this try
 
     @property
     def is_named(self) -> bool:
         return bool(self.iteration) and not self.is_uneven
+
+    @property
+    def this_try(self) -> str:
+        """The same at all the ranks that are in it."""
+        return f"{self.iteration} {self.retries} {self.stops}"
 
     def follow_this_thread(self) -> None:
         _follow_optimizers()
@@ -110,6 +116,7 @@ class Position:
         self.has_failed &= self.is_uneven
         self.told.clear()
         self._steps.clear()
+        self._started.clear()
 
     def note_join(self, entered: bool) -> None:
         """Ranks leave it in different iterations."""
@@ -117,7 +124,15 @@ class Position:
 
     def repeats_message(self, kind: object) -> bool:
         """Note a send or a receive, and return whether an earlier try has started one like it."""
-        return bool(self.iteration) and self._messages.setdefault(kind, self.retries) != self.retries
+        if not self.iteration:
+            return False
+        self._started[kind] += 1
+        return self._messages.setdefault(kind, self.retries) != self.retries
+
+    def take_back(self, kind: object) -> None:
+        """A receive has been withdrawn. The next try may repeat it, if it was the only one of its kind."""
+        if self._started[kind] == 1:
+            self._messages.pop(kind, None)
 
     def next_step(self, group: object) -> int:
         """Count one more of this try's, and return how many came before it."""

@@ -9,7 +9,7 @@ from __future__ import annotations
 import threading
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, Protocol
 
 import torch.distributed as dist
@@ -68,6 +68,10 @@ class Setback(NamedTuple):
 class Recoverer:
     """Mends what a failure leaves half done in a model."""
 
+    def is_in_pass(self) -> bool:
+        """Whether this thread's backward pass may reach the model. See Sync.has_model for one that cannot tell."""
+        return False
+
     def check_stop(self) -> None:
         """The script may have been cut short. Raise if it cannot go on."""
 
@@ -96,11 +100,16 @@ class Group(Protocol):
 
 
 class Script:
-    """The groups of one world, and where each thread is in them."""
+    """The groups of one world, and where each thread is in them.
+
+    Attributes:
+        on_retry: It is given each try that is begun again, for ranks that wait for a message and so take no step.
+    """
 
     def __init__(self) -> None:
         self.groups: weakref.WeakSet[Group] = weakref.WeakSet()
         self.positions: weakref.WeakKeyDictionary[threading.Thread, Position] = weakref.WeakKeyDictionary()
+        self.on_retry: Callable[[str], None] = lambda this_try: None
 
     def position(self, thread: threading.Thread) -> Position:
         return self.positions.get(thread) or self.positions.setdefault(thread, Position())
@@ -120,6 +129,8 @@ class Script:
         stops = bool(goes_back and (position.has_called or position.told or made != position.made))  # or else it is only late
         if stops:
             self.abort_try(position)
+            if again:
+                self.on_retry(position.this_try)
             patience = NEIGHBOURS_STOP + 2 * position.longest_try()  # they hear only in their next step
             if not have_stopped_together(natives, "again", (name, position.stops), patience):
                 raise self.give_up(position, f"iteration {name} cannot be begun again: {_APART}")

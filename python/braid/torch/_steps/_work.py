@@ -8,11 +8,16 @@ from typing import Callable, Protocol, Sequence
 import torch
 
 from ..._mail import Delivery, Mailbox
+from ..._threads import in_background
+from ...errors import AbortedError
 from .. import _compat
 from ._futures import Eventual, Future, completed, in_callback
 from ._pipeline import Operation
+from ._position import Position
 
 Tensor = torch.Tensor
+
+_ASK_EVERY = 2.0  # seconds between a receiver's questions to its sender
 
 
 class Waiter(Protocol):
@@ -134,6 +139,33 @@ class MessageWork(_compat.groups.Work):
     def source_rank(self) -> int:
         self.wait()
         return self._delivery.peer
+
+
+@_compat.dynamo.untraced
+class ReceiveInTry(MessageWork):
+    """A receive in a named try. If its sender begins that again, the message will never come, and this rank must go back too."""
+
+    def belong_to(self, position: Position, kind: object, site: str) -> None:
+        self._position, self._kind, self._site, self._try = position, kind, site, position.this_try
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        position = self._position
+        if not self._delivery.done and position.this_try == self._try and not (_compat.autograd.in_backward() or in_callback()):
+            in_background(self._ask_its_sender)
+        try:
+            return super().wait(timeout)
+        except AbortedError:
+            if position.this_try == self._try:
+                position.has_called = position.has_failed = True
+                position.take_back(self._kind)
+            raise
+
+    def _ask_its_sender(self) -> None:
+        mailbox, delivery = self._mailbox, self._delivery
+        while not mailbox.changes.wait(lambda: delivery.done, _ASK_EVERY) and self._position.this_try == self._try:
+            if mailbox.is_posted(self._try, delivery.address):
+                why = f"rank {delivery.peer} has begun its iteration again, and not sent tag {delivery.tag}"
+                mailbox.withdraw(delivery, AbortedError(why, site=self._site, cause="requested"))
 
 
 @_compat.dynamo.untraced

@@ -45,10 +45,6 @@ _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make 
 _claiming = threading.Lock()  # a thread that takes a group for itself holds it
 
 
-def has_any_sync() -> bool:
-    return bool(_syncs)
-
-
 def end_forward_steps() -> None:
     """As a lone call would, before the caller waits for an agent. One that is being restarted stays for an open step, and takes no new job."""
     for sync in list(_syncs):
@@ -80,7 +76,7 @@ class Sync:
         is_partial: Whether some of the world's ranks are not in the job.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
-        has_model: If False, no model's gradients are reduced here, and a call inside a backward pass is like any other.
+        has_model: If False, a call inside a backward pass is like any other, unless that pass may reach a recoverer's model.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
             and what it gives after_backward() runs once the step has ended.
         recoverers: They mend what a failure leaves half done outside the step's tensors.
@@ -259,7 +255,7 @@ class Sync:
         """Whether a call made now would join a step, and not be one by itself."""
         queued = [] if in_callback() else [opens for opens in list(self._turns) if opens is not None]
         is_open = queued[-1] if queued else self._open is not None and not self._of_forward
-        return is_open or self._in_forward is not None or (in_backward() and (self.has_model or not self.follows_backward))
+        return is_open or self._in_forward is not None or (in_backward() and (not self.follows_backward or self._is_models_pass()))
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -667,7 +663,13 @@ class Sync:
 
     def _joins_pass(self) -> bool:
         """Whether a call made now belongs to a backward pass, which is then watched."""
-        return (self.has_model or self._explicit) and self._watch_backward()
+        return self._is_models_pass() and self._watch_backward()
+
+    def _is_models_pass(self) -> bool:
+        """One that finds a step open, or follows a pass that has yet to end, counts as such."""
+        if self.has_model or self._open is not None or any(callback() for callback in list(self._passes.values())):
+            return True
+        return in_backward() and any(recoverer.is_in_pass() for recoverer in list(self.recoverers))
 
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
@@ -691,7 +693,7 @@ class Sync:
             return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
-        if (self.has_model and work.operation.attempt is not self._open) or not in_autograd_node():
+        if (self._is_models_pass() and work.operation.attempt is not self._open) or not in_autograd_node():
             return None
         if not self._watch_backward():
             return None

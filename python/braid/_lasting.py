@@ -25,7 +25,7 @@ class LastingConnection(Connection):
     Meanwhile requests only queue, so callers see a delay, which their own timeouts bound. An agent that dies gives no ticket.
     """
 
-    was_ever_made = False  # by this process
+    has_met_other_sites = False  # this process has, in any job
 
     def __init__(self, path: str | None, timeout: float) -> None:
         self._sending = threading.Lock()  # for the next one, the socket, and the order of requests
@@ -38,7 +38,6 @@ class LastingConnection(Connection):
         self._pauses = False  # its job does, for any host's restart
         self._moves = 0
         super().__init__(path, timeout)
-        LastingConnection.was_ever_made = True
 
     @staticmethod
     def _connect(path: str) -> socket.socket:
@@ -88,6 +87,7 @@ class LastingConnection(Connection):
         if "error" not in reply and request.kind == "join":
             self._joined, join = request.packet, json.loads(request.packet)
             self._pauses, self._order = join["job"]["outlasts_agent"], reply["sites"]
+            LastingConnection.has_met_other_sites |= len(self._order) > 1
             self.sign_for(join["job"]["name"], join["local_rank"])
         if "error" not in reply and request.fd is not None:
             self._segments.append(os.dup(request.fd))

@@ -142,6 +142,7 @@ model = torch.nn.Linear(1, 1)
 optimizer = torch.optim.SGD(model.parameters())
 pytest.raises(ValueError, lightning.Fabric(devices=1).backward, model(torch.ones(1))).match("by itself")
 torch.distributed.init_process_group("gloo")
+braid.torch.BraidProcessGroup.connect(torch.distributed.HashStore(), 0, 1, torch.distributed.default_pg_timeout)  # as hsdp() does
 optimizer.step()
 pytest.raises(ValueError, optimizer.step).match("by itself")
 with braid.join("by hand", hosts={"east": [0], "west": [0]}) as job:

@@ -31,7 +31,7 @@ _stepped = WeakIdKeyDictionary()  # optimizers
 
 
 def _may_be_alone() -> bool:
-    return "," in os.environ.get("BRAID_SITES", "").strip(", ") and not LastingConnection.was_ever_made
+    return "," in os.environ.get("BRAID_SITES", "").strip(", ") and not LastingConnection.has_met_other_sites
 
 
 @functools.cache
@@ -65,7 +65,7 @@ def _watch_steps() -> None:
     """An optimizer's first step may only make its state, for a checkpoint to fill. torchft may train before it has a group."""
 
     def check(optimizer: Optimizer, *unused: Any) -> None:
-        if optimizer in _stepped and dist.is_initialized() and "torchft" not in sys.modules:
+        if optimizer in _stepped and dist.is_initialized() and "braid.torch.torchft" not in sys.modules:
             refuse_to_train_alone()
 
     def note(optimizer: Optimizer, *unused: Any) -> None:

@@ -132,6 +132,7 @@ def a_pass_does_not_join_one_that_was_cut_short():
         a_pass(cut=False)
     assert totals == [RANK + 1] * 2 and kept
     new_iteration()
+    model.zero_grad()
     a_pass(cut=False)
     assert totals[-1] == WORLD * MEAN
 

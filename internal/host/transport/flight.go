@@ -13,6 +13,9 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// maxFlights is how many of a message's transmissions can still be acknowledged.
 	maxFlights = 8
+	// The table can state little more than longestLag. A queue that long is taken for unknownLag.
+	longestLag = 6500 * time.Millisecond
+	unknownLag = 30 * time.Second
 	// A body shorter than leastLent costs less to copy than to lend.
 	leastLent = 1 << 10
 )
@@ -81,8 +84,8 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	if m.Class != wire.Control {
 		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
 		m.peer.inFlight += m.size
-	} else if m.isRequest() {
-		t.routes[m.To.Site].requests++
+	} else {
+		t.countControl(m, 1)
 	}
 	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
@@ -111,8 +114,8 @@ func (t *Transport) land(f *flight) bool {
 	if f.message.Class != wire.Control {
 		f.path.inFlight -= f.message.size
 		f.message.peer.inFlight -= f.message.size
-	} else if f.message.isRequest() {
-		t.routes[f.message.To.Site].requests--
+	} else {
+		t.countControl(f.message, -1)
 	}
 	return true
 }
@@ -126,17 +129,19 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		return Invalid
 	}
 	for range count {
-		number, wait, refused := r.U64(), r.Duration(), r.Bool()
+		number, wait, answer := r.U64(), r.Duration(), r.U8()
 		f := t.flights[number]
 		if f == nil || f.message.peer != p {
 			continue
 		}
 		m, owner := f.message, f.message.Owner
 		p.ways.arrived(now, f)
-		if refused {
+		if answer != ackAccepted {
 			m.failures = 0
 			switch s, shelves := owner.(Shelver); {
 			case f.landed:
+			case answer == ackDeferred:
+				t.deferred(f)
 			case shelves && s.Shelve():
 				t.land(f)
 			case shelves: // it is wanted now, and so must not go behind the others
@@ -150,6 +155,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
 		f.path.adjustPace(now, f, wait)
+		t.widen(now, p, m.size)
 		t.accepted(now, m)
 	}
 	for range echoes { // these are late, and say nothing of the round trip
@@ -283,6 +289,9 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 	table := t.Access.Table
 	own, _ := access.Backlog(f.relay.Port())
 	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
+	if wait >= longestLag && f.message.Class != wire.Control {
+		wait = max(wait, unknownLag)
+	}
 	return 2 * wait // the queues may be growing, and the news of them is old
 }
 

@@ -103,7 +103,7 @@ func (j *job) mayBeLost() bool {
 	return j.outcomeIsUnknowable() || j.world.disksExplainLoss(j.panels, j.cfg, j.sites(), j.pace, j.someHostRestarted())
 }
 
-// outcomeIsUnknowable reports whether most first hosts have restarted and have yet to join again, and every other site had voted.
+// outcomeIsUnknowable reports whether most first hosts have restarted and have yet to join again, every other site had voted, and a relay has failed.
 func (j *job) outcomeIsUnknowable() bool {
 	restarted := 0
 	for _, hosts := range j.cfg.Hosts {
@@ -117,7 +117,7 @@ func (j *job) outcomeIsUnknowable() bool {
 			return false
 		}
 	}
-	return 2*restarted > len(j.cfg.Hosts)
+	return 2*restarted > len(j.cfg.Hosts) && j.world.mayHaveLostNotes(j.sites(), j.pace.steady())
 }
 
 // siteVoted reports whether all of a site's hosts have voted on its first host's open step.
@@ -164,25 +164,36 @@ func (j *elasticJob) keptState(p *past, site mesh.Site, group int) bool {
 	return (!ever || lost < p.proven[site]) && !j.abortedReplay.Has(site) && !j.forfeited(p, site)
 }
 
-// outcomeIsUnknowable reports whether most members have lost their first hosts, and all the rest had voted since the last commit.
+// outcomeIsUnknowable reports whether most members have lost their first hosts, all the rest had voted since the last commit, and a relay has failed.
 func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
 	survivors := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return !j.keptState(p, site, 0) })
-	return 2*len(survivors) < members.Len() && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
+	return 2*len(survivors) < members.Len() && j.world.mayHaveLostNotes(members, p.pace.steady()) && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
 		a := j.trainers[j.posts[site][0]].attempt
 		return a == nil || j.sealedAt(p, a.step.Number(), site, false) > j.world.now
 	})
 }
 
-// stateIsGone reports whether no member has its first host, or some group's state is neither at a member nor at a site that was in the last commit.
+// stateIsGone reports whether some group's state is neither at a member nor at a site that was in the last commit.
 func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 	const dealt = 6 // groups, after which those of sites with up to three hosts come round together
 	keepers := members
+	if len(p.commits) > 0 {
+		keepers |= p.commits[len(p.commits)-1].members
+	}
+	orphaned := !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, 0) })
+	inDoubt := func(site mesh.Site, group int) bool { // and so keeps no reserve
+		a := j.trainers[j.posts[site][group%len(j.posts[site])]].attempt
+		return orphaned && members.Has(site) && members.Len() >= j.cfg.MinSites && a != nil && a.step.Sealed()
+	}
+	untold := func(site mesh.Site) bool { // the last members gave up before they could hear that its state had come
+		t := j.trainers[j.posts[site][0]]
+		return !members.Has(site) && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
+	}
 	for group := range dealt {
-		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, group) }) {
+		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {
+			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site)
+		}) {
 			return true
-		}
-		if len(p.commits) > 0 {
-			keepers |= p.commits[len(p.commits)-1].members
 		}
 	}
 	return false

@@ -59,6 +59,8 @@ type Question struct {
 	Stamp     Stamp     // the asker's, for Check
 	After     RunID     // for Look and Claim: only runs whose ids are higher
 	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
+	Wills     WillRange `since:"3"` // for Read: those that it wants from the archive
+	Note      Note      `since:"3"` // for Check: what the relay is to add to its own
 }
 
 // IsFor reports whether a relay is asked.
@@ -105,12 +107,18 @@ type Answer struct {
 	Pulled     mesh.SiteSet // the sites that this disk has ever pulled from, or a sibling had when it was copied
 	Checks     uint32       // with Read: rises while the run's delegate at this site asks how it stands
 
-	Sources []Address `since:"3" most:"8"` // with Claim: relays from which this life has pulled every run
-	Edition Edition   `since:"3"`          // of the relay's cluster file
+	Sources []Address `since:"3" most:"8"`   // with Claim: relays from which this life has pulled every run
+	Edition Edition   `since:"3"`            // of the relay's cluster file
+	Unmet   []Address `since:"3" most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
+	// Copied has the first few of other relays' copies of the run that this one has taken in. It has any fence that they had by then.
+	Copied []uint64    `since:"3" most:"8"`
+	Unread bool        `since:"3"` // see ErrUnread
+	Wills  []mesh.Will `since:"3" most:"256"`
+	Note   Note        `since:"3"` // if the question had one
 }
 
-// These are the tags on Answer.Records and Answer.Sources.
-const mostRecords, mostNamedSources = 64, 8
+// These are the tags on Answer.Records, Answer.Sources and Answer.Copied.
+const mostRecords, mostNamedSources, mostCopied = 64, 8, 8
 
 // Record returns the record of the run that was asked about, if the answer has it.
 func (a *Answer) Record() (r Record, ok bool) {

@@ -31,6 +31,7 @@ type hearing struct {
 	unheardFor       time.Duration
 	spareAt          time.Time // of the last spare copies
 	turn             int
+	garbling         garbling // of the neighbour's own
 }
 
 // gossip sends the table to a neighbour. It borrows the table.
@@ -40,6 +41,9 @@ func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
 		return
 	}
 	defer r.forward(now, f)
+	if r.garbledAt(now, to) {
+		f.Set(wire.Elsewhere)
+	}
 	h, link := &r.outlets[to].hearing, r.site.rows[r.cfg.Site].Links[to]
 	missed := now.Sub(h.missedAt) < missedAge
 	if !missed && now.Sub(r.site.written[to]) < missedAge+link.RTT { // if its tables do not come, it cannot say

@@ -49,7 +49,12 @@ func (r *Relay) toLead(now time.Time, f *wire.Frame) {
 	case f.Kind() == wire.KindPlan:
 		r.absorbed(now, f, r.takePlan(now, f.Body(), allSiblings))
 	default:
-		r.absorbed(now, f, r.takeGossip(now, f.Site(0), f.Body()))
+		from := f.Site(0)
+		err := r.takeGossip(now, from, f.Body())
+		if int(from) < len(r.outlets) {
+			r.outlets[from].hearing.garbling.note(now, err != nil)
+		}
+		r.absorbed(now, f, err)
 	}
 }
 
@@ -236,7 +241,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	for i, p := range r.lead.passed {
 		reports[p.from] = &r.lead.passed[i].Report
 	}
-	row.Sick, row.Wills, row.Unheard = r.health.sick, own.Row.Wills, r.unheard(now)
+	row.Sick, row.Wills, row.Unheard, row.Garbled = r.health.sick, own.Row.Wills, r.unheard(now), r.garbled(now)
 	if r.lead.rhythm.groping(now) && now.Sub(r.lead.rhythm.busyUntil) > leastGap {
 		r.lead.budget.Forgive() // those guesses are made once, and later steps must not go unprobed for them
 	}

@@ -148,6 +148,8 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 // a lane. They go ahead of chunks, and would leave a very slow link no room for any.
 func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	const share, burst, longest = 0.04, 200 * time.Millisecond, time.Second
+	// The table of many sites would take most of a thin link even then, so it may wait for longer.
+	const mostShare, utmost = 0.125, 5 * time.Second
 	var free *time.Time
 	switch f.Kind() {
 	case wire.KindGossip:
@@ -162,7 +164,8 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 		return false
 	}
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
-	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), longest))
+	gap := func(share float64) time.Duration { return time.Duration(takes / share * float64(time.Second)) }
+	*free = now.Add(ahead + max(min(gap(share), longest), min(gap(mostShare), utmost)))
 	return true
 }
 

@@ -26,6 +26,8 @@ type state struct {
 	typ        Type
 	head, body []byte    // body is nil unless one is waiting
 	free       time.Time // when the next may go
+	sent       time.Time
+	worth      float64 // which may hold it back for longer, while the path stays slow: see chatter.go
 }
 
 // PostState is Post for a series of payloads of which each replaces the last, and that have the same head.
@@ -46,7 +48,7 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 	gap := min(min(seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.sites)-1), mostStateGap)
 	gap = max(gap, min(seconds(float64(len(body)+stateOverhead)/shortest.share/stateShare), hopStateGap))
 	if gap >= leastStateGap {
-		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), free: now.Add(gap)})
+		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), free: now.Add(gap), sent: now, worth: t.stateWorth(to.Site, len(body))})
 		t.TickBy(now.Add(gap))
 	}
 }
@@ -54,8 +56,12 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 func (t *Transport) tickStates(now time.Time) {
 	var due []state
 	t.states = slices.DeleteFunc(t.states, func(s state) bool {
-		if now.Before(s.free) {
-			t.TickBy(s.free)
+		free := s.free
+		if !now.Before(free) {
+			free = s.sent.Add(t.shareTime(now, s.peer.host.Site, s.worth))
+		}
+		if now.Before(free) {
+			t.TickBy(free)
 			return false
 		}
 		due = append(due, s)

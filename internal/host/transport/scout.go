@@ -127,7 +127,9 @@ func (s *scouting) trial(w way) *trial {
 }
 
 // scoutTime returns the least time between two scouts along a path.
-func (p *path) scoutTime() time.Duration { return min(seconds(scoutWorth/p.share), slowestScout) }
+func (p *path) scoutTime() time.Duration {
+	return max(min(seconds(scoutWorth/p.share), slowestScout), seconds(leastScoutWorth/p.share))
+}
 
 func (p *path) scoutEvery() time.Duration { return max(scoutEvery, 2*p.scoutTime()) }
 

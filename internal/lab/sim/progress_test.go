@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Whatever has a path advances, however poor that is.
@@ -39,7 +40,7 @@ func TestAHostWhoseOwnNetworkIsFullStillSendsChunks(t *testing.T) {
 
 // The step's two passes along the chain need less than 20 s of its links' time.
 func TestAStepCommitsAlongAThinChainOfSixteenSites(t *testing.T) {
-	known.Issue(t, "thin-chain-of-sixteen-sites", "never came about that more steps commit|aborted .* for no reason")
+	heavy(t)
 	for seed := range uint64(3) {
 		cfg := chain(cluster(16, 1, 1), 2e6)
 		s := beginFrom(t, seed+1, cfg)
@@ -54,9 +55,9 @@ func TestAStepCommitsAlongAThinChainOfSixteenSites(t *testing.T) {
 	}
 }
 
-// About one world in twenty fails, so it looks at many, and stops at the first.
+// Left to the hosts, one world in twenty to fifty fails, so it looks at many.
 func TestAWayThroughADamagingRelayIsLeftWithinSeconds(t *testing.T) {
-	known.Issue(t, "half-alive-ways-are-left-slowly", "the stream has")
+	heavy(t)
 	for seed := range uint64(400) {
 		cfg := chain(cluster(3, 1, 1), 2e6)
 		cfg.relays[1] = 2
@@ -68,4 +69,23 @@ func TestAWayThroughADamagingRelayIsLeftWithinSeconds(t *testing.T) {
 		rate := s.rateOf(f, 2*time.Second)
 		s.expect(rate > 2e6*2/3, "the stream has %.0f bytes a second", rate)
 	}
+}
+
+func TestProbesDoNotRefillACollapsedLinksBuffer(t *testing.T) {
+	s := begin(t, cluster(2, 16, 1))
+	s.wait(3 * time.Second)
+	for _, l := range []*link{s.links[0][1], s.links[1][0]} {
+		l.capacity, l.queue = 10e3, 30*time.Second
+	}
+	s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	probed := func() (bytes uint64) {
+		for _, m := range s.relayAt[0] {
+			bytes += m.process.relay.core.Stats().Link[mesh.Probes]
+		}
+		return bytes
+	}
+	s.until("the buffer fills", func() bool { return s.links[0][1].backlog(s.now) > 10*time.Second })
+	before := probed()
+	s.until("it drains", func() bool { return s.links[0][1].backlog(s.now) < 5*time.Second })
+	s.expect(probed() == before, "probes added %d bytes to it", probed()-before)
 }

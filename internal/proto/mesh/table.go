@@ -29,6 +29,9 @@ type Row struct {
 	// Restarted has the hosts that have started again since the last of their processes in Ended, even if they are not reporting.
 	Restarted HostSet `since:"3"`
 
+	// Garbled has the sites whose gossip keeps arriving damaged. Their lanes look for other partners.
+	Garbled SiteSet `since:"3"`
+
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
 }

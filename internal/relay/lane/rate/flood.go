@@ -98,3 +98,8 @@ func (l *Link) takeLate(clock time.Duration, s mesh.Slot) {
 	}
 	*f = flood{since: clock, latest: clock}
 }
+
+// flooded reports whether news of the link's packets is late. A probe could not be judged, and would only keep the buffer full.
+func (l *Link) flooded() bool {
+	return l.trunk.RTT >= floodTime || l.trunk.Through < mesh.SlotAt(l.trunk.Clock-floodTime)
+}

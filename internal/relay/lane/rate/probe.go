@@ -166,7 +166,7 @@ func (l *Link) hasWork() bool { return l.trunk.Busy || l.trunk.Clock-l.restedAt 
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
 	// Work measures a link that it fills. A probe would find no room in the queue, and take the little that passed for its rate.
-	if now < l.probe.next || (l.longQueue() && now-l.fullAt < probeEvery) {
+	if now < l.probe.next || l.flooded() || (l.longQueue() && now-l.fullAt < probeEvery) {
 		return false
 	}
 	if now < l.probe.spare && l.restedAt < l.probe.next-probeEvery {

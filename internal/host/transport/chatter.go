@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// States, scouts and hellos repeat by the clock, and the last two the more when a peer is quiet. If together they filled a link,
+// relays would drop them, every peer would seem quiet, and it would stay full. So each has a limit, however long
+// a gap that makes. The limits are parts of path.share, so that they hold for all the pairs of sites on a link together.
+
+const (
+	// mostStateShare is for all the states that go to one site. It leaves room for the rest in the half of a slow lane that control frames have.
+	mostStateShare = 1.0 / 3
+	// The share must have had time for so many bytes between two scouts, and between two hellos.
+	// That holds each, with its answer, to about a twentieth.
+	leastScoutWorth = 10e3
+	helloWorth      = 5e3
+)
+
+// shareTime returns how long bytes take this site's share of the shortest path to another; 0 if there is none.
+func (t *Transport) shareTime(now time.Time, to mesh.Site, bytes float64) time.Duration {
+	if shortest := t.route(now, to).shortest; shortest != nil {
+		return seconds(bytes / shortest.share)
+	}
+	return 0
+}
+
+// stateWorth returns the bytes that the share must have time for between two states of a series, beside the other series to its site.
+func (t *Transport) stateWorth(to mesh.Site, size int) float64 {
+	series := 1
+	for i := range t.states {
+		if t.states[i].peer.host.Site == to {
+			series++
+		}
+	}
+	return float64(series*(size+stateOverhead)) / mostStateShare
+}

@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Hosts can tell that a way damages frames, but not on which link, nor in which direction. Gossip can: it crosses one
+// link, and has a check of its own. So a lead says in its row whose gossip arrives damaged, and that site moves its lane.
+
+const (
+	// Each damaged table adds garbleWeight, and each sound one takes 1 away. So it takes three, and more than one in five.
+	garbleWeight = 4
+	garbleLimit  = 3 * garbleWeight
+	// The count is forgotten after garbleLife, which is well within a new partner's trialTime.
+	garbleLife = 3 * access.IdlePeriod
+)
+
+// garbling is how much of one neighbour's gossip has been damaged lately.
+type garbling struct {
+	count int
+	at    time.Time // of the last that was
+}
+
+func (g *garbling) note(now time.Time, damaged bool) {
+	if now.Sub(g.at) >= garbleLife {
+		g.count = 0
+	}
+	if damaged {
+		g.count, g.at = min(g.count+garbleWeight, garbleLimit+garbleWeight), now
+	} else {
+		g.count = max(g.count-1, 0)
+	}
+}
+
+// garbled returns the sites whose gossip keeps arriving damaged.
+func (r *Relay) garbled(now time.Time) (sites mesh.SiteSet) {
+	for _, o := range r.outlets {
+		if g := o.hearing.garbling; g.count >= garbleLimit && now.Sub(g.at) < garbleLife {
+			sites = sites.With(o.to)
+		}
+	}
+	return sites
+}
+
+// garbledAt reports whether a neighbour has just said that this site's does.
+func (r *Relay) garbledAt(now time.Time, to mesh.Site) bool {
+	return r.site.rows[to].Garbled.Has(r.cfg.Site) && now.Sub(r.site.written[to]) < missedAge
+}

@@ -45,7 +45,8 @@ func (r *Relay) garbled(now time.Time) (sites mesh.SiteSet) {
 	return sites
 }
 
-// garbledAt reports whether a neighbour has just said that this site's does.
+// garbledAt reports whether a neighbour has just said that this site's does, while one lane carries the trunk.
+// Hosts use a wider trunk's other lanes already, and find out for themselves when the relay is well again.
 func (r *Relay) garbledAt(now time.Time, to mesh.Site) bool {
-	return r.site.rows[to].Garbled.Has(r.cfg.Site) && now.Sub(r.site.written[to]) < missedAge
+	return r.site.rows[to].Garbled.Has(r.cfg.Site) && now.Sub(r.site.written[to]) < missedAge && r.outlets[to].width <= 1
 }

@@ -43,7 +43,7 @@ type Outlet struct {
 	sidings     [wire.Classes]siding
 	asideMemory int
 
-	gossipFree, planFree time.Time // until when those sent have used up their share
+	gossipFree, bulkyFree, planFree time.Time // until when those sent have used up their share
 
 	state     lane.State
 	slots     []mesh.Slot // that the lead has yet to hear of
@@ -148,12 +148,14 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 // a lane. They go ahead of chunks, and would leave a very slow link no room for any.
 func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	const share, burst, longest = 0.04, 200 * time.Millisecond, time.Second
-	// The table of many sites would take most of a thin link even then, so it may wait for longer.
-	const mostShare, utmost = 0.125, 5 * time.Second
 	var free *time.Time
+	most := longest
 	switch f.Kind() {
 	case wire.KindGossip:
 		free = &o.gossipFree
+		if gap := o.bulkyGap(f.Body()); gap > 0 {
+			free, most = &o.bulkyFree, gap
+		}
 	case wire.KindPlan:
 		free = &o.planFree
 	default:
@@ -164,8 +166,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 		return false
 	}
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
-	gap := func(share float64) time.Duration { return time.Duration(takes / share * float64(time.Second)) }
-	*free = now.Add(ahead + max(min(gap(share), longest), min(gap(mostShare), utmost)))
+	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), most))
 	return true
 }
 

@@ -87,8 +87,23 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 		}
 		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
 		r.gossip(now, to, s.excerpts)
+		if r.outlets[to].bulkyGap(s.excerpts) > 0 { // this site's own row must not expire between two of those
+			s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, (sent & mesh.SetOf(to)).With(r.cfg.Site))
+			r.gossip(now, to, s.excerpts)
+		}
 	}
 	s.news = 0
+}
+
+// bulkyGap returns the time to leave after a table that passes on so many rows that
+// one a second would take more than bulkyShare of the lane; for any other table, 0.
+func (o *Outlet) bulkyGap(table []byte) time.Duration {
+	const bulkyShare, mostSeconds, ends = 0.125, 5, 2
+	seconds := float64(len(table)) / o.Capacity() / bulkyShare
+	if seconds <= 1 || wire.CountRows(table) <= ends {
+		return 0
+	}
+	return time.Duration(min(seconds, mostSeconds) * float64(time.Second))
 }
 
 // roundTime returns the mean time to leave between rounds, given the size of a row.

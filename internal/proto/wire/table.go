@@ -70,6 +70,13 @@ func AppendExcerpt(b []byte, rows [][]byte, of mesh.SiteSet) []byte {
 	return b
 }
 
+// CountRows returns how many rows an encoded table says that it has, unchecked.
+func CountRows(table []byte) int {
+	r := NewReader(table)
+	head, _ := readSealed[tableHead](&r)
+	return head.Width - head.Omitted.Len()
+}
+
 // DecodeTable decodes a table, padded to at least the given number of sites. A row that was omitted has no links.
 func DecodeTable(body []byte, sites int) (mesh.Table, error) {
 	r := NewReader(body)

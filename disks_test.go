@@ -18,6 +18,7 @@ type stagedRelay struct {
 	stage        *stage
 	desk         *panel.Desk // nil while it is down
 	silent       bool        // it runs, but nothing reaches it
+	secluded     bool        // nothing reaches it from other sites
 	disk, backup panel.Memory
 	delay        time.Duration // of each sync
 }
@@ -71,12 +72,10 @@ func (s *stage) publish(revision uint32) {
 	s.revision = revision
 	for _, r := range slices.Concat(s.relays...) {
 		if r.desk != nil {
-			r.desk.Edition = s.edition()
+			r.desk.SetFile(s.revision, s.relayIDs())
 		}
 	}
 }
-
-func (s *stage) edition() panel.Edition { return panel.EditionOf(s.revision, s.relayIDs()) }
 
 func (s *stage) relayIDs() [][]uint8 {
 	ids := make([][]uint8, len(s.relays))
@@ -100,6 +99,13 @@ func (s *stage) endLifeline(a *actor) {
 			r.desk.HostEnded(panel.Process{Host: a.core.Self(), ID: a.core.Process()})
 		}
 	})
+}
+
+// hangDisk restarts a relay that cannot read its file, until the function that it returns is called.
+func (s *stage) hangDisk(site mesh.Site, id int) (mend func()) {
+	mend = s.copyDisk(site, id)
+	s.eachRelay(site, []int{id}, func(r *stagedRelay) { r.load(panel.Memory{Fault: panel.ErrUnread}) })
+	return mend
 }
 
 func (r *stagedRelay) load(disk panel.Memory) {
@@ -160,7 +166,8 @@ func (r *stagedRelay) start() {
 		})
 	}
 	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), func() { after(0, work) })
-	r.desk, desk.Edition = desk, s.edition()
+	r.desk = desk
+	desk.SetFile(s.revision, s.relayIDs())
 	var tick func()
 	tick = func() {
 		desk.Tick(time.Now(), len(s.relays), r)
@@ -186,7 +193,7 @@ func (s *stage) parted(a, b mesh.Host) bool {
 }
 
 func (r *stagedRelay) hears(site mesh.Site) bool {
-	return r.desk != nil && !r.silent && !r.stage.parted(relaysOf(site), relaysOf(r.Site))
+	return r.desk != nil && !r.silent && (!r.secluded || site == r.Site) && !r.stage.parted(relaysOf(site), relaysOf(r.Site))
 }
 
 func (r *stagedRelay) InReach(_ time.Time, site mesh.Site) (ids []uint8) {
@@ -246,7 +253,7 @@ func (a *actor) ask(f *wire.Frame) {
 	}
 	s.after(delayBetween(from.Site, to), func() {
 		for _, r := range s.relays[to] {
-			if r.hears(to) && !s.parted(from, relaysOf(to)) {
+			if r.hears(to) && (!r.secluded || from.Site == to) && !s.parted(from, relaysOf(to)) {
 				r.desk.Ask(time.Now(), q, reply)
 			}
 		}

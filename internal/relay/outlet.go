@@ -27,6 +27,8 @@ const (
 	// collectiveWeight is how many bytes of collectives go for each of bulk
 	// streams, when both wait.
 	collectiveWeight = 7
+	// adviceShare is the part of a lane that tables may take, and plans too.
+	adviceShare = 0.04
 )
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
@@ -37,7 +39,7 @@ type Outlet struct {
 	queues  [wire.Classes]fifo.Queue[entry]
 	memory  [wire.Classes]int // of the queued frames' buffers
 	queued  int               // bytes of chunks
-	favour  int               // bytes of collectives that may go before the next of bulk
+	favour  int               // bytes of collectives that may go before the next of bulk; negative if more have gone
 	senders int
 
 	sidings     [wire.Classes]siding
@@ -147,7 +149,7 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 // affords keeps tables and plans, each of which the next replaces, to a share of
 // a lane. They go ahead of chunks, and would leave a very slow link no room for any.
 func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
-	const share, burst, longest = 0.04, 200 * time.Millisecond, time.Second
+	const burst, longest = 200 * time.Millisecond, time.Second
 	var free *time.Time
 	most := longest
 	switch f.Kind() {
@@ -166,7 +168,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 		return false
 	}
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
-	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), most))
+	*free = now.Add(ahead + min(time.Duration(takes/adviceShare*float64(time.Second)), most))
 	return true
 }
 
@@ -200,10 +202,13 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 		f = o.pop(now, wire.Control)
 	case collective && (o.favour > 0 || !bulk):
 		f = o.take(now, wire.Collective)
-		o.favour = max(o.favour-len(f.B), 0)
+		o.favour -= len(f.B)
+		if !bulk {
+			o.favour = max(o.favour, 0)
+		}
 	default:
 		f = o.take(now, wire.Bulk)
-		o.favour = collectiveWeight * len(f.B)
+		o.favour = min(o.favour, 0) + collectiveWeight*len(f.B)
 	}
 	o.relay.stats.Sent[o.to] += uint64(len(f.B))
 	return f
@@ -315,14 +320,23 @@ func (o *Outlet) tick(now time.Time) {
 		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
 			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
 		}
-		for q.Len() > 1 && now.Sub(q.At(0).since) > limit {
-			if class != wire.Control { // the oldest chunk keeps its place, or a slow lane would carry a stream backwards
-				if now.Sub(q.At(1).since) <= limit {
-					break
-				}
-				*q.At(0), *q.At(1) = *q.At(1), *q.At(0)
+		for i := o.kept(class); q.Len() > max(i, 1) && now.Sub(q.At(i).since) > limit; i = o.kept(class) {
+			for ; i > 0; i-- {
+				*q.At(i), *q.At(i - 1) = *q.At(i - 1), *q.At(i)
 			}
 			o.relay.drop(now, o.pop(now, class), Congested)
 		}
 	}
+}
+
+// kept returns how many of a class's oldest frames keep their places, however long they wait. One chunk does, or a slow lane would carry a stream
+// backwards. So does another host's that has been sent again, or it would never get past a host that always has two waiting.
+func (o *Outlet) kept(class wire.Class) int {
+	switch q := &o.queues[class]; {
+	case class == wire.Control:
+		return 0
+	case q.Len() > 1 && q.At(1).client != nil && q.At(1).client != q.At(0).client && q.At(1).frame.Has(wire.Again):
+		return 2
+	}
+	return 1
 }

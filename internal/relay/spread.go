@@ -98,12 +98,12 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 // bulkyGap returns the time to leave after a table that passes on so many rows that
 // one a second would take more than bulkyShare of the lane; for any other table, 0.
 func (o *Outlet) bulkyGap(table []byte) time.Duration {
-	const bulkyShare, mostSeconds, ends = 0.125, 5, 2
-	seconds := float64(len(table)) / o.Capacity() / bulkyShare
-	if seconds <= 1 || wire.CountRows(table) <= ends {
+	const bulkyShare, mostSeconds, ends = 0.125, 10, 2
+	excess := float64(len(table))/o.Capacity() - bulkyShare
+	if excess <= 0 || wire.CountRows(table) <= ends {
 		return 0
 	}
-	return time.Duration(min(seconds, mostSeconds) * float64(time.Second))
+	return time.Duration(min(1+excess/adviceShare, mostSeconds) * float64(time.Second))
 }
 
 // roundTime returns the mean time to leave between rounds, given the size of a row.

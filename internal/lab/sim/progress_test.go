@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -25,7 +25,7 @@ func TestAHostSendsThroughARelayWhoseSiblingHasTheOnlyLane(t *testing.T) {
 }
 
 func TestAHostWhoseOwnNetworkIsFullStillSendsChunks(t *testing.T) {
-	known.Issue(t, "full-host-makes-it-worse", "the stream has")
+	heavy(t)
 	const card = 250e3
 	for seed := range uint64(4) {
 		s := beginFrom(t, seed+1, flawless(2, 8, 1, 12e6))
@@ -59,15 +59,18 @@ func TestAStepCommitsAlongAThinChainOfSixteenSites(t *testing.T) {
 func TestAWayThroughADamagingRelayIsLeftWithinSeconds(t *testing.T) {
 	heavy(t)
 	for seed := range uint64(400) {
-		cfg := chain(cluster(3, 1, 1), 2e6)
-		cfg.relays[1] = 2
-		s := beginFrom(t, seed+1, cfg)
-		f := s.oneWay(s.hostAt[0][0], s.hostAt[2][0], endless)
-		s.wait(2 * time.Second)
-		s.setTamper(s.relayAt[1][0], 0.8)
-		s.wait(12 * time.Second)
-		rate := s.rateOf(f, 2*time.Second)
-		s.expect(rate > 2e6*2/3, "the stream has %.0f bytes a second", rate)
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			cfg := chain(cluster(3, 1, 1), 2e6)
+			cfg.relays[1] = 2
+			s := beginFrom(t, seed+1, cfg)
+			f := s.oneWay(s.hostAt[0][0], s.hostAt[2][0], endless)
+			s.wait(2 * time.Second)
+			s.setTamper(s.relayAt[1][0], 0.8)
+			s.wait(12 * time.Second)
+			rate := s.rateOf(f, 2*time.Second)
+			s.expect(rate > 2e6*2/3, "the stream has %.0f bytes a second", rate)
+		})
 	}
 }
 

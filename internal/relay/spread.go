@@ -88,7 +88,7 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
 		r.gossip(now, to, s.excerpts)
 		if r.outlets[to].bulkyGap(s.excerpts) > 0 { // this site's own row must not expire between two of those
-			s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, (sent & mesh.SetOf(to)).With(r.cfg.Site))
+			s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, mesh.SetOf(r.cfg.Site))
 			r.gossip(now, to, s.excerpts)
 		}
 	}

@@ -24,8 +24,12 @@ The longest wait in 18 worlds fell from 297 s to about 90.
 
 Holding on to a silent partner, or pinging less, would also slow the escape from a dead one on every link.
 
+**Fixed since: probes refilled the buffer.** Counting bytes by purpose showed that each end sent 26 kB of padding every 7 s, behind a queue of 15 s, since the link "had been faster".
+No probe is now ordered while news of the link's packets is 2.5 s late. For a stream that begins at the collapse, the longest wait fell from 57-71 s in 4 worlds to 38-56 s in 23 of 24, and 70 s in the other.
+One that is under way still waits 54 to 86 s. The cost is that a link whose round trip is over 2.5 s is measured, after its first probes, only by its work.
+
 **Open.** What is in flight at the collapse still fills the buffer. A partner is given up after 6 s, so no lane works until that has nearly drained, which takes up to a minute, since each old ping is answered.
 Chunks that arrive meanwhile cannot be acknowledged, and cross again.
 
-**Test.** `TestACollapsedLinkCarriesSomethingEveryMinute`, which is expected to fail. For the fixed part, `TestIdleLanesDoNotFillACollapsedLink`, `TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear`
+**Test.** `TestACollapsedLinkCarriesSomethingEveryMinute`, which is expected to fail. For the fixed part, `TestProbesDoNotRefillACollapsedLinksBuffer`, `TestIdleLanesDoNotFillACollapsedLink`, `TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear`
 and `TestTheFirstPacketsOfAProbeDoNotShowALinkToBeFast`.

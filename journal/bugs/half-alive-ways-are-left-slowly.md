@@ -29,6 +29,16 @@ A sender cannot tell a lost acknowledgement from a lost chunk. The receiver can,
 
 It costs 128 bytes an acknowledgement while it lasts. **Test.** `TestAfterADuplicateALostAcknowledgementCostsNoResend`.
 
-## Still open
+## The last 4%: hosts had to guess
 
-Those 4% remain. `TestAWayThroughADamagingRelayIsLeftWithinSeconds` looks over many worlds, and is expected to fail.
+**Cause.** A host knows only that a whole way loses frames. It took 3 to 12 s to ask for other partners, and its request moved every lane on the way, also one that had just left the bad relay.
+
+**Fix.** Gossip crosses one link, and has a check of its own. A lead that gets three damaged tables from a neighbour, and more than one in five, says so in its row, and the neighbour moves that lane (`relay/garbling.go`).
+Both directions now leave the relay in 2 s. None of 400 worlds is slow after 12 s.
+
+**Tried in vain.** Doing so on trunks of any width. A blamed partner is shunned for two minutes, so a mended relay was not used again, and a lane went back to a bad one that hosts had by then forgiven. A wide trunk is left to the hosts, who have its other lanes.
+
+**Cost.** A row has one more field in protocol 3. If the fault is in the sender's own lead, or in every far relay, the lane changes partner every few seconds for nothing.
+A relay that damages only frames longer than a table is still found by the hosts alone, within the 30 s of `TestAWayThatPassesScoutsAndLosesChunksIsLeft`.
+
+**Test.** `TestAWayThroughADamagingRelayIsLeftWithinSeconds`. No fault of the lab makes a real relay damage frames, so this was run only in the simulator.

@@ -12,11 +12,10 @@ import (
 
 const (
 	// mostStateShare is for all the states that go to one site. It leaves room for the rest in the half of a slow lane that control frames have.
-	mostStateShare = 1.0 / 3
+	mostStateShare = 0.25
 	// The share must have had time for so many bytes between two scouts, and between two hellos.
 	// That holds each, with its answer, to about a twentieth.
-	leastScoutWorth = 10e3
-	helloWorth      = 5e3
+	leastWorth = 10e3
 )
 
 // shareTime returns how long bytes take this site's share of the shortest path to another; 0 if there is none.

@@ -34,3 +34,9 @@ func (c *crowds) add(from mesh.Site) {
 		}
 	}
 }
+
+// onlyCrowded reports whether a route has no detour beside a path, whose links many pairs share so that their least windows
+// cannot fit. More bounces would only show that again, each after seconds, while other paths took the room.
+func (r *route) onlyCrowded(p *path) bool {
+	return p == r.shortest && len(r.detours) == 0 && seconds(minWindow/p.share) > pacedWait
+}

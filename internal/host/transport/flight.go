@@ -184,7 +184,7 @@ func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 	}
 	if at != t.cfg.Self.Site && at != f.message.To.Site {
 		f.message.bounces++
-		if f.message.bounces >= paceAfter || f.paced {
+		if f.message.bounces >= paceAfter || f.paced || t.routes[f.message.To.Site].onlyCrowded(f.path) {
 			f.path.slow(now, f)
 		}
 	}

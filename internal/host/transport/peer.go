@@ -99,7 +99,7 @@ func (t *Transport) attend(now time.Time, p *peer) {
 }
 
 func (t *Transport) greet(now time.Time, p *peer) {
-	if since := now.Sub(p.greeted); since >= helloEvery && since >= t.shareTime(now, p.host.Site, helloWorth) {
+	if since := now.Sub(p.greeted); since >= helloEvery && since >= t.shareTime(now, p.host.Site, leastWorth) {
 		p.greeted = now
 		t.sendHello(now, p, 0, true, p.confirmed && p.unanswered < usualHellos) // or it may be unable to open them
 		p.unanswered++

@@ -128,7 +128,7 @@ func (s *scouting) trial(w way) *trial {
 
 // scoutTime returns the least time between two scouts along a path.
 func (p *path) scoutTime() time.Duration {
-	return max(min(seconds(scoutWorth/p.share), slowestScout), seconds(leastScoutWorth/p.share))
+	return max(min(seconds(scoutWorth/p.share), slowestScout), seconds(leastWorth/p.share))
 }
 
 func (p *path) scoutEvery() time.Duration { return max(scoutEvery, 2*p.scoutTime()) }

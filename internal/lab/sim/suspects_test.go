@@ -165,14 +165,21 @@ func TestALongStepOfARingStarvesNoOtherJob(t *testing.T) {
 
 func TestACollapsedLinkCarriesSomethingEveryMinute(t *testing.T) {
 	known.Issue(t, "collapsed-link-settles-slowly", "nothing has arrived for a minute")
-	for seed := range uint64(8) {
-		s := beginFrom(t, seed+1, cluster(2, 16, 1))
+	for world := range uint64(16) {
+		s := beginFrom(t, world%8+1, cluster(2, 16, 1))
 		s.wait(3 * time.Second)
+		var f *flow
+		if world >= 8 { // the stream is under way at the collapse
+			f = s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+			s.wait(2 * time.Second)
+		}
 		for _, l := range []*link{s.links[0][1], s.links[1][0]} {
 			l.capacity, l.queue = 10e3, 30*time.Second
 		}
-		f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
-		for moved := s.now; f.ends[1].read < 500e3; {
+		if f == nil {
+			f = s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+		}
+		for moved, goal := s.now, f.ends[1].read+500e3; f.ends[1].read < goal; {
 			if s.rateOf(f, time.Second) > 0 {
 				moved = s.now
 			}

@@ -259,10 +259,19 @@ func TestAFolderThatIsMadeAnewAfterAKillIsLeftAlone(t *testing.T) {
 
 func TestAFileThatIsDeletedAsAFolderGetsItsNameFailsTheCopy(t *testing.T) {
 	b := newBench(t, checkpoint("new", "a", "c"), filetree.Tree{}, true)
+	var mu sync.Mutex
+	var entered *os.Root // as by rm -rf, which deletes a file as soon as the folder has left the partial one
 	outcome := b.commit(func() error {
-		os.Remove(b.target + "/run/c") // as rm -rf does, which had entered the folder under its hidden name
+		mu.Lock()
+		defer mu.Unlock()
+		if staged := must(filepath.Glob(b.target + "/.braid-partial-*/try*/data")); staged == nil {
+			entered.Remove("c")
+		} else if entered == nil {
+			entered = must(os.OpenRoot(staged[0]))
+		}
 		return nil
 	})
+	entered.Close()
 	b.judge(outcome)
 }
 

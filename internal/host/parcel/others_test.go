@@ -75,6 +75,7 @@ func TestANewFolderThatIsTakenBackLeavesAnotherProgramsFile(t *testing.T) {
 		defer mu.Unlock()
 		if os.Remove(b.target+"/run/c") == nil {
 			b.save("run/west", "west")
+			return unix.EIO
 		}
 		return nil
 	}) == nil {

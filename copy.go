@@ -129,8 +129,10 @@ func (c *copying) deliver(ctx context.Context, host Addr, to string, progress fu
 	defer cancel(nil)
 	silence := time.AfterFunc(c.patience, func() { cancel(errSilent) })
 	defer silence.Stop()
+	i := c.invitation
+	i.To = to
 	for refused := false; ; rest(ctx, redialEvery) {
-		err := c.try(ctx, host, to, func(held int64) {
+		err := c.try(ctx, host, &i, func(held int64) {
 			refused = false
 			silence.Reset(c.patience)
 			progress(held)
@@ -152,15 +154,14 @@ func (c *copying) deliver(ctx context.Context, host Addr, to string, progress fu
 	}
 }
 
-func (c *copying) try(ctx context.Context, host Addr, to string, progress func(held int64)) error {
+func (c *copying) try(ctx context.Context, host Addr, next *invitation, progress func(held int64)) error {
 	host.Port = copyPort
 	conn, err := c.endpoint.Dial(ctx, host.String())
 	if err != nil {
 		return err
 	}
 	stop := context.AfterFunc(ctx, conn.Abort)
-	t, i := newTalk(conn, 0), c.invitation
-	i.To = to
+	t, i := newTalk(conn, 0), *next
 	inviting, invited := context.WithCancel(ctx)
 	go func() { // reports come while a long list crosses
 		defer invited()
@@ -180,6 +181,9 @@ func (c *copying) try(ctx context.Context, host Addr, to string, progress func(h
 			return nil
 		case r.StalledMS > c.patience.Milliseconds():
 			return fmt.Errorf("its disk has not answered for %v, or it can open no more files: %w", c.patience, os.ErrDeadlineExceeded)
+		case r.Holder != 0:
+			next.Files.Holder = r.Holder
+			continue
 		case r.Resumed:
 			c.endpoint.driver.Do(func(time.Time) { c.object.Skim() })
 		}

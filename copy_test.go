@@ -195,19 +195,62 @@ func TestAVanishedSenderGivesWayToAnother(t *testing.T) {
 }
 
 func TestADisplacedSenderDoesNotReplaceTheLaterCopy(t *testing.T) {
-	perform(t, 3, 1, func(s *stage) {
-		a, b, in, later := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), files{"f": "later"}
-		s.offering(2, in)
-		outcome, second := make(chan error, 1), os.DirFS(s.folderOf(later))
-		s.failsWith(a.Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in, func() {
-			s.split(0)
-			go func() {
-				outcome <- b.Copy(s.Context(), second, "f", targets("in", "c"), CopyOptions{})
-				s.split()
-			}()
-		}), "f", targets("in", "c"), CopyOptions{}), "a later copy has written f")
-		s.succeeds(<-outcome)
-		s.holds(in, later)
+	for _, names := range [][2]string{{"run/f", "run/f"}, {"run/f", "run"}, {"run", "run/f"}, {"run", "run/other"}} {
+		perform(t, 3, 1, func(s *stage) {
+			a, b, in, stale := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), string(noise(1, 4e6))
+			s.offering(2, in)
+			outcome, second := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": "later", "run/other": "later"}))
+			err := a.Copy(s.Context(), midway(s.folderOf(files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
+				s.split(0)
+				go func() {
+					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), CopyOptions{})
+					s.split()
+				}()
+			}), names[0], targets("in/"+names[0], "c"), CopyOptions{})
+			s.succeeds(<-outcome)
+			if names[1] == "run/other" { // they have no file in common
+				s.succeeds(err)
+				return
+			}
+			s.failsWith(err, "a later copy has written")
+			if text, _ := os.ReadFile(in + "/run/f"); string(text) != "later" {
+				s.Errorf("%q: the later file was replaced", names)
+			}
+		})
+	}
+}
+
+func TestACopyDoesNotFollowALinkThatMovedWhileItsReceiverRestarted(t *testing.T) {
+	for _, next := range []string{"8", "empty"} {
+		perform(t, 2, 1, func(s *stage) {
+			in := s.folderOf(files{"7/f": "seven", "8/f": "eight", "empty/other": ""})
+			s.succeeds(os.Symlink("7", in+"/current"))
+			receiver := s.offering(1, in)
+			err := s.bootForObjects(0).Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in+"/7", func() {
+				time.AfterFunc(0, receiver.kill)
+				time.AfterFunc(time.Second, func() {
+					s.succeeds(errors.Join(os.Remove(in+"/current"), os.Symlink(next, in+"/current")))
+					s.offering(1, in)
+				})
+			}), "f", targets("in/current/", "b"), CopyOptions{})
+			if next == "empty" { // as after a restart on a new disk
+				s.succeeds(err)
+			} else {
+				s.failsWith(err, "holds current/f was moved")
+			}
+			s.holds(in+"/8", files{"f": "eight"})
+		})
+	}
+}
+
+func TestASourceWithAnAbsoluteLinkIsLeftAsItIs(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		shared := s.folderOf(files{"run/a": "a"})
+		s.succeeds(os.Symlink(s.folderOf(files{"f": "f"})+"/f", shared+"/run/link"))
+		s.offering(1, shared)
+		s.succeeds(s.bootForObjects(0).Copy(s.Context(), os.DirFS(shared), "run", targets("in", "b"), CopyOptions{}))
+		_, err := os.Readlink(shared + "/run/link")
+		s.succeeds(err)
 	})
 }
 

@@ -39,7 +39,7 @@ type objects struct {
 	published map[string]*publication
 	waiting   map[*talk]string // subscribers, and for which name
 	landing   map[*talk]string // copies that are coming, and to which path
-	arrivals  []arrival        // the latest copies that have begun to come, oldest first
+	arrivals  []*arrival       // the latest copies that have begun to come, oldest first
 }
 
 type invitation struct {
@@ -58,6 +58,7 @@ type invitation struct {
 type report struct {
 	Held      int64  `json:"held"`
 	Resumed   bool   `json:"resumed,omitempty"`
+	Holder    uint64 `json:"holder,omitempty"`     // see parcel.Manifest
 	StalledMS int64  `json:"stalled_ms,omitempty"` // how long its disk has hung
 	Ready     bool   `json:"ready,omitempty"`      // to give the copy its name
 	Done      bool   `json:"done,omitempty"`

@@ -22,18 +22,8 @@ const yieldAfter = parcel.LockPatience * 3 / 5
 // commitPatience is how long a closing endpoint waits for a disk that hangs amid a copy's renames.
 const commitPatience = 10 * time.Second
 
-// maxArrivals is how many copies are remembered, in case their senders dial again.
-const maxArrivals = 4096
-
 // diskFault is nil but in tests, where it comes before each of a receiver's operations on its disk.
 var diskFault func() error
-
-// arrival is a copy that has held its destination's lock.
-type arrival struct {
-	id          uint64
-	destination string
-	overtaken   bool // a later copy has been given that name
-}
 
 // Folder is one in which other hosts may create and replace files, with [Endpoint.Copy]. They cannot read it.
 type Folder struct {
@@ -141,33 +131,16 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		return err
 	}
 	defer landing.Close()
-	var overtaken bool
-	e.driver.Do(func(time.Time) { e.objects.landing[t], overtaken = destination, e.objects.arrive(i.ID, destination) })
+	t.say(report{Holder: landing.Holder})
+	own := newArrival(i, destination)
+	e.driver.Do(func(time.Time) { e.objects.landing[t], own = destination, e.objects.arrive(own) })
 	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
-	if overtaken {
+	landing.Guard = func(commit func() error) error { return e.commitInOrder(own, within, commit) }
+	if err := own.check(within); err != nil {
 		landing.Discard()
-		return fmt.Errorf("a later copy has written %s while this one was interrupted", within)
+		return err
 	}
 	return t.fill(ctx, i, landing)
-}
-
-// arrive remembers a copy. It reports whether that has been here before, and has been overtaken since.
-func (o *objects) arrive(id uint64, destination string) (overtaken bool) {
-	if n := slices.IndexFunc(o.arrivals, func(a arrival) bool { return a.id == id }); n >= 0 {
-		o.arrivals[n].destination = destination
-		return o.arrivals[n].overtaken
-	}
-	o.arrivals = append(o.arrivals[max(0, len(o.arrivals)+1-maxArrivals):], arrival{id: id, destination: destination})
-	return false
-}
-
-// overtake bars the other copies to a destination from coming back.
-func (o *objects) overtake(id uint64, destination string) {
-	for n, a := range o.arrivals {
-		if a.id != id && a.destination == destination {
-			o.arrivals[n].overtaken = true
-		}
-	}
 }
 
 // finishCommits keeps a closing endpoint until no folder is half merged, or its disk hangs. No commit begins once it is closed.
@@ -236,11 +209,6 @@ func (t *talk) commit(ctx context.Context, i invitation, landing *parcel.Landing
 		case <-ctx.Done():
 		}
 	}
-	if err := context.Cause(ctx); err != nil {
-		return err
-	}
-	e := t.endpoint
-	e.driver.Do(func(time.Time) { e.objects.overtake(i.ID, e.objects.landing[t]) }) // now, since Commit gives up the lock
 	t.committing.Store(true)
 	defer t.committing.Store(false)
 	return landing.Commit(ctx)

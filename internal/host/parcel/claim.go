@@ -35,6 +35,7 @@ type claim struct {
 	partial  string
 	lock     *os.File
 	id       uint64 // drawn at random, for the names of its own folders
+	hasSpare bool   // its try may hold the only name of an old file
 }
 
 // hidden returns the name of something that Braid keeps for another name.

@@ -54,7 +54,7 @@ func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
 
 // Commit gives a copy that has been verified its name, and syncs that. Once it has begun to, it no longer heeds ctx.
 func (l *Landing) Commit(ctx context.Context) error {
-	err := l.inTurn(ctx, func() error {
+	commit := func() error {
 		if err := l.checkPlace(); err != nil {
 			return err
 		}
@@ -65,7 +65,8 @@ func (l *Landing) Commit(ctx context.Context) error {
 			return cmp.Or(err, l.checkPlace())
 		}
 		return changed(l.to)
-	})
+	}
+	err := l.inTurn(ctx, func() error { return l.Guard(commit) })
 	if err == nil {
 		l.Discard()
 	}
@@ -93,7 +94,7 @@ func (l *Landing) place(ctx context.Context) error {
 		err = cmp.Or(m.syncWay(), m.checkWay())
 	case len(m.renames) > 1:
 	case m.renames[0].IsDir:
-		err = m.placeFolder(path.Join(l.staged(0), m.renames[0].Path), m.renames[0])
+		err = m.placeFolder(l.staged(0), m.renames[0], l.checkWhole)
 	default:
 		err = m.placeFile(path.Join(l.staged(0), m.renames[0].Path), fmt.Sprintf("%s/replaced-%016x", l.try, l.id), m.renames[0])
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,9 @@ const (
 
 // Landing is a copy that is being received. Goroutines may share its ReadAt and WriteAt.
 type Landing struct {
+	// Guard is given the work of Commit, and may refuse it. Meanwhile this process commits nothing else within or around the destination.
+	Guard func(commit func() error) error
+
 	layout
 	*claim
 	try    string
@@ -53,7 +57,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	if !fs.ValidPath(to) || to == "." || strings.Contains(to, partialPrefix) || strings.Contains(to, mergingPrefix) {
 		return nil, fmt.Errorf("%q is not a path within the folder", to)
 	}
-	l = new(Landing)
+	l = &Landing{Guard: func(commit func() error) error { return commit() }}
 	l.layout, err = layOut(m)
 	if err == nil {
 		l.claim, err = newClaim(ctx, disk{root, watch}, to)
@@ -63,7 +67,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
 	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
-	err = l.checkFit()
+	err = cmp.Or(l.checkHolder(alike), l.checkFit())
 	if err == nil {
 		err = l.prepare(ctx, alike)
 	}
@@ -75,6 +79,23 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 		return nil, err
 	}
 	return l, nil
+}
+
+// checkHolder sets Holder. It fails if the copy began in another folder, and could replace something in this one.
+// Identities need not outlast a restart, so an earlier try whose name begins alike also shows that the folder is the same.
+func (l *Landing) checkHolder(alike string) error {
+	holder, err := l.identify(".")
+	first := l.Holder
+	l.Holder = identity(holder)
+	if err != nil || first == 0 || first == l.Holder {
+		return err
+	}
+	there, unseen := l.look(l.name)
+	tries, err := l.list(l.partial)
+	if err := cmp.Or(unseen, err); err != nil || there == nil || slices.ContainsFunc(tries, func(name string) bool { return strings.HasPrefix(name, alike) }) {
+		return err
+	}
+	return errMoved("the folder that holds " + l.to)
 }
 
 // prepare takes over an earlier try whose name begins alike, or makes every file anew.
@@ -235,7 +256,9 @@ func errorOf[T any](_ T, err error) error { return err }
 // Discard removes what has been stored and not committed. What it cannot, the next try does.
 func (l *Landing) Discard() {
 	l.ledger.Close()
-	_ = l.removeAll(l.try)
+	if !l.hasSpare {
+		_ = l.removeAll(l.try)
+	}
 	l.release()
 }
 

@@ -3,6 +3,7 @@ package parcel
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 )
@@ -12,27 +13,27 @@ import (
 // errNeedsMerge says that one rename will not do, and that nothing has changed.
 var errNeedsMerge = errors.New("it takes a merge")
 
-// placeFolder gives a new folder its name.
-func (m *merge) placeFolder(from string, c change) error {
-	if err := m.put(from, c.Path); errors.Is(err, fs.ErrExist) {
-		return errNeedsMerge
-	} else if err != nil {
-		return m.blame(c, err)
+// placeFolder gives a new folder its name, after which others may change it. So check comes before that, once it has
+// left the partial folder, which a user may be deleting.
+func (m *merge) placeFolder(staged string, c change, check func(top string) error) error {
+	err := m.makeWork()
+	if err == nil {
+		_ = m.writePointer() // with none, it is the next copy that clears up after a kill
+		err = cmp.Or(m.rename(staged, m.new), check(m.new))
 	}
-	// It has had its name, so others may move it on. But it lacks files if the partial folder was being deleted.
-	err := cmp.Or(m.checkEntries(func(other change) bool { return other != c }), m.settle(c))
 	if err != nil {
-		return m.fail(errors.Join(err, persist(m.clearAndBegin)))
+		return m.fail(err)
 	}
+	if err := m.put(path.Join(m.new, c.Path), c.Path); errors.Is(err, fs.ErrExist) {
+		return cmp.Or(m.rename(m.new, staged), m.clear(), errNeedsMerge)
+	} else if err != nil {
+		return m.fail(m.blame(c, err))
+	}
+	if err := m.settle(c); err != nil {
+		return m.fail(errors.Join(err, persist(m.writeRecord)))
+	}
+	m.tidy()
 	return nil
-}
-
-// clearAndBegin is begin, after a call of it that may have failed.
-func (m *merge) clearAndBegin() error {
-	if err := cmp.Or(m.removeAll(m.work), m.removeIfEmpty(m.top)); err != nil {
-		return err
-	}
-	return m.begin()
 }
 
 // placeFile gives a file its name. The one that it replaces lives on as spare, until the last check has passed.
@@ -49,6 +50,10 @@ func (m *merge) placeFile(from, spare string, c change) error {
 	}
 	if err != nil && named {
 		undone := persist(func() error { return m.takeBack(spare, c) })
+		if undone != nil && c.Old != 0 {
+			m.hasSpare = true
+			undone = fmt.Errorf("put back the old file, which may be %s until the next copy: %w", path.Join(path.Dir(m.to), spare), undone)
+		}
 		return errors.Join(err, undone, m.warning)
 	}
 	return err

@@ -110,7 +110,9 @@ func (m *merge) describe(entries []Entry, staged string) error {
 // run moves in all that is staged, or undoes its work. check has the last word on what is staged.
 func (m *merge) run(staged string, check func(top string) error) error {
 	for _, step := range []func() error{
-		m.begin,
+		m.makeWork,
+		m.writePointer,
+		m.writeRecord,
 		func() error { return m.rename(staged, m.new) },
 		m.moveOut,
 		func() error { return check(m.new) },
@@ -130,22 +132,27 @@ func (m *merge) run(staged string, check func(top string) error) error {
 		}
 		return m.fail(err)
 	}
-	if err := persist(m.clear); err != nil && m.watch.Warn != nil { // the copy has succeeded all the same
-		m.watch.Warn(fmt.Errorf("delete the files that a copy to %s has replaced: %w", m.to, err))
-	}
+	m.tidy()
 	return nil
 }
 
-// begin syncs the record, and the pointer by which Recover finds it.
-func (m *merge) begin() error {
+// tidy clears up after a copy that has succeeded, whatever comes of this.
+func (m *merge) tidy() {
+	if err := persist(m.clear); err != nil && m.watch.Warn != nil {
+		m.watch.Warn(fmt.Errorf("delete what is left of a finished copy to %s: %w", m.to, err))
+	}
+}
+
+func (m *merge) makeWork() error {
 	if err := m.mkdir(m.top, 0o777); errors.Is(err, fs.ErrExist) {
 		return m.errTaken()
 	} else if err != nil {
 		return err
 	}
-	if err := cmp.Or(m.mkdir(m.work, 0o700), m.writePointer()); err != nil {
-		return err
-	}
+	return m.mkdir(m.work, 0o700)
+}
+
+func (m *merge) writeRecord() error {
 	var record bytes.Buffer
 	_ = gob.NewEncoder(&record).Encode(m.changes) // plain data cannot fail
 	return cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(m.top, "."))

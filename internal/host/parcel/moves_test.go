@@ -141,3 +141,29 @@ func TestALoneFilesNameIsNeverFree(t *testing.T) {
 		linkat = func(int, string, int, string, int) error { return unix.EPERM } // as for another user's file
 	}
 }
+
+func TestAReaderMayChangeANewFolderAsSoonAsItAppears(t *testing.T) {
+	b := newBench(t, checkpoint("new", "a", "c"), filetree.Tree{}, true)
+	if err := b.commit(func() error { return ifThere(b.root.Rename("run/c", "run/taken")) }); err != nil {
+		t.Error(err)
+	}
+	b.holds("run/a", "newa")
+}
+
+func TestAnOldFileThatCannotBePutBackIsNotDiscarded(t *testing.T) {
+	b := newBench(t, filetree.Tree{"run": {Mode: 0o600, Data: "new"}}, filetree.Tree{"run": {Mode: 0o600, Data: "old"}}, true)
+	l := must(b.receive(new(Watch)))
+	defer l.Close()
+	l.watch.Fault = func() error {
+		if string(must(b.root.ReadFile("run"))) == "new" {
+			return unix.EIO
+		}
+		return nil
+	}
+	outcome := l.Commit(b.Context())
+	l.watch.Fault = nil
+	l.Discard()
+	if kept := must(fs.Glob(b.root.FS(), ".braid-partial-*/*/replaced-*")); kept == nil || !strings.Contains(fmt.Sprint(outcome), kept[0]) {
+		t.Errorf("it kept %q, and said %v", kept, outcome)
+	}
+}

@@ -25,6 +25,8 @@ type Manifest struct {
 	Entries []Entry `json:"entries"`         // the first is ".", and a folder comes before what it holds
 	Stamp   uint64  `json:"stamp"`           // if it is the same, an earlier copy is worth resuming
 	Place   uint64  `json:"place,omitempty"` // tells the source from links to it, on a file system that both ends share
+	// Holder is the identity of the folder that holds the destination. A sender gives back the last that it has heard of, when it tries again.
+	Holder uint64 `json:"holder,omitempty"`
 }
 
 // Entry is a file or a folder.

@@ -109,8 +109,8 @@ func (l *Landing) isSource() bool {
 		return nil
 	})
 	named, stat := place != 0 && place == l.Place, l.offered.root.Lstat
-	if named {
-		stat = l.offered.root.Stat
+	if named { // its links may lead anywhere
+		stat = func(name string) (fs.FileInfo, error) { return os.Stat(l.offered.root.Name() + "/" + name) }
 	}
 	for _, e := range l.Entries {
 		var info fs.FileInfo
@@ -132,7 +132,7 @@ func (l *Landing) verify(ctx context.Context, top string, want transfer.Digest) 
 		if e.Mode.IsDir() {
 			return l.blame(i, l.syncFolders(path.Join(top, e.Path)))
 		}
-		return l.blame(i, l.with(path.Join(top, e.Path), os.O_RDONLY, 0, func(f *os.File) error { return l.syncFile(f, e.Size) }))
+		return l.blame(i, l.inspect(top, i, 0, func(f *os.File) error { return l.syncFile(f, e.Size) }))
 	})
 	if err != nil {
 		return err
@@ -142,6 +142,20 @@ func (l *Landing) verify(ctx context.Context, top string, want transfer.Digest) 
 		return fmt.Errorf("its disk does not hold what was written to %s: %w", l.to, unix.EIO)
 	}
 	return err
+}
+
+// inspect opens a file to verify it. In a destination that is the source, links may lead out of the offered folder; what is read there is only hashed.
+func (l *Landing) inspect(top string, entry, flags int, use func(*os.File) error) error {
+	if top != l.name {
+		return l.with(path.Join(top, l.Entries[entry].Path), flags, 0, use)
+	}
+	return l.watch.Do(func() error {
+		f, err := os.OpenFile(l.offered.root.Name()+"/"+path.Join(l.to, l.Entries[entry].Path), flags|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(use(f), f.Close())
+	})
 }
 
 // syncFile also drops the file from the cache, for file systems that ignore O_DIRECT.
@@ -169,10 +183,9 @@ type uncached struct {
 func (u uncached) ReadAt(p []byte, offset int64) (int, error) {
 	l := u.landing
 	return l.split(p, offset, func(i int, part []byte, at int64) error {
-		name := path.Join(u.top, l.Entries[i].Path)
-		err := l.with(name, os.O_RDONLY|unix.O_DIRECT, 0, func(f *os.File) error { return readBlocks(f, part, at) })
+		err := l.inspect(u.top, i, unix.O_DIRECT, func(f *os.File) error { return readBlocks(f, part, at) })
 		if err != nil && ifSupported(err) == nil {
-			err = l.read(name, part, at)
+			err = l.inspect(u.top, i, 0, func(f *os.File) error { return errorOf(f.ReadAt(part, at)) })
 		}
 		if err == io.EOF {
 			err = fs.ErrNotExist

@@ -97,6 +97,21 @@ def test_random_starts_are_not_alike(lab, tmp_path):
     results(lab, tmp_path, drawn_starts)
 
 
+def alike_but_for_their_last_bits():
+    """As one seed gives on two kinds of processor; and as Transformers draws new rows of an embedding."""
+    noise = torch.randn(1000, 7, generator=torch.Generator().manual_seed(dist.get_rank()))
+    for new_rows in 0, 50, 600:
+        torch.manual_seed(dist.get_rank())
+        model = torch.nn.Embedding(1000, 7)
+        weight = model.weight.data.normal_(generator=torch.Generator().manual_seed(9)).mul_(1 + 3e-7 * noise)
+        weight[:new_rows] = weight.mean(0) + 1e-9**0.5 * noise[:new_rows]
+        wrap(model, "ddp")
+
+
+def test_nor_are_those_that_differ_by_next_to_nothing(lab, tmp_path):
+    results(lab, tmp_path, alike_but_for_their_last_bits)
+
+
 def copied_from_text(folder):
     model, path = network(dist.get_rank()), folder / f"{dist.get_rank()}.json"
     path.write_text(json.dumps([dist.get_rank(), 2.0, 3.0, 4.0]))

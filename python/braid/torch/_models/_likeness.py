@@ -14,6 +14,9 @@ Tensor = torch.Tensor
 
 _ELEMENTS = 1024  # that are kept of a parameter
 _LEAST_CORRELATION = 0.2  # random starts may share a little structure, as identities with noise do
+# Of a parameter's mean magnitude. One seed gives values that differ by less on another kind of processor, and so do the rows
+# that Transformers adds to an embedding. Training moves a weight further between two checkpoints.
+_LEAST_DIFFERENCE = 1e-3
 _DEVIATIONS = 5  # chance goes so far once in three million starts
 
 
@@ -35,7 +38,7 @@ def are_related(parameters: Iterable[tuple[Tensor, Tensor, int]]) -> bool:
     """
     total = correlation = variance = 0.0
     for ours, theirs, size in parameters:
-        differs = ours != theirs
+        differs = (ours - theirs).abs() > _LEAST_DIFFERENCE * ours.abs().sum() / ours.count_nonzero()
         if (count := int(differs.sum())) > 1:
             weight = count * max(size / _ELEMENTS, 1)
             total += weight

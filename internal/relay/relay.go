@@ -86,6 +86,7 @@ type Relay struct {
 	draining bool
 	scatter  uint32 // a pseudo-random sequence
 	deadline time.Time
+	lateness lateness
 
 	site   siteState
 	lead   leadState
@@ -264,6 +265,7 @@ func (r *Relay) tickBy(t time.Time) {
 // Tick does all that is due.
 func (r *Relay) Tick(now time.Time) {
 	r.health.pulse.Woke(now.Sub(r.deadline))
+	r.lateness.note(now.Sub(r.deadline))
 	r.deadline = now.Add(idleTick)
 	r.siblings.Tick(now)
 	for _, o := range r.outlets {

@@ -58,7 +58,7 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		control.Muster(lanes.working)
 	}
 	state := rate.Trunk{Policy: r.outlets[to].policy(), Clock: r.site.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(r.cfg.Relays)) * r.cfg.LaneRate,
-		Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
+		Behind: r.lateness.behind(), Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)

@@ -15,6 +15,7 @@ type illness struct {
 	out, in *link         // its own network, if that is slow
 	wanOnly bool          // loss and delay spare the LAN
 	listens bool          // it is starved, and finishes a handshake all the same
+	rivals  int           // processes that each take as much of its processor as it gets; only with a speed
 	spell   int           // counts starvations, so that an old one's timers stop
 }
 

@@ -126,7 +126,7 @@ func (p *process) stepSlowly(do func()) {
 		return
 	}
 	p.busy = true
-	p.world.after(p.debt, func() {
+	p.world.after(p.debt*time.Duration(1+p.ill.rivals), func() {
 		p.busy, p.debt = false, 0
 		for !p.busy && p.waiting.Len() > 0 {
 			p.run(p.waiting.Pop())

@@ -2,9 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -91,4 +95,44 @@ func TestProbesDoNotRefillACollapsedLinksBuffer(t *testing.T) {
 	before := probed()
 	s.until("it drains", func() bool { return s.links[0][1].backlog(s.now) < 5*time.Second })
 	s.expect(probed() == before, "probes added %d bytes to it", probed()-before)
+}
+
+// starvedHub runs three jobs on a star whose hub has one relay, and gives that rivals for its processor.
+func starvedHub(t *testing.T, seed uint64, rivals int) {
+	cfg := only(cluster(5, 2, 2), func(a, b int) bool { return a == 0 || b == 0 })
+	cfg.relays[0] = 1
+	s := beginFrom(t, seed, cfg)
+	work := func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: 128 << 10}}
+	}
+	var jobs []*job
+	for i := range 3 {
+		cfg := collective.JobConfig{Name: fmt.Sprint("j", i), Hosts: s.everyHost(), Schedule: collective.Trees}
+		jobs = append(jobs, s.addJob(cfg, training{groups: 2, work: work}, math.MaxUint64))
+	}
+	s.commits(jobs[0], 1)
+	hub := s.relayAt[0][0]
+	hub.speed, hub.ill.rivals = 500e6, rivals
+	for _, j := range jobs {
+		s.commits(j, 1)
+	}
+}
+
+func TestJobsAdvanceBehindAnOnlyRelayThatIsShortOfProcessor(t *testing.T) {
+	heavy(t)
+	for _, rivals := range []int{19, 59, 79} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(rivals, " rivals, seed ", seed+1), func(t *testing.T) {
+				t.Parallel()
+				starvedHub(t, seed+1, rivals)
+			})
+		}
+	}
+}
+
+func TestJobsAdvanceBehindARelayThatControlFramesAloneOverload(t *testing.T) {
+	known.Issue(t, "stalls-on-starved-processors", "never came about that more steps commit|aborted .* for no reason")
+	for seed := range uint64(4) {
+		starvedHub(t, seed+1, 199)
+	}
 }

@@ -66,7 +66,7 @@ func (l *Link) watchRoundTrip() {
 	b, t := &l.bloat, l.trunk
 	switch {
 	case t.RTT == 0:
-	case b.usual == 0 || t.RTT < b.usual+bloatTime:
+	case b.usual == 0 || t.RTT < b.usual+bloatTime || t.Behind:
 		b.usual, b.since = t.RTT, 0
 	case b.since == 0:
 		b.since = t.Clock

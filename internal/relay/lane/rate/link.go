@@ -77,6 +77,7 @@ type Trunk struct {
 	Clock   time.Duration // the site's
 	Through int64         // the first slot that some lane has yet to finish
 	RTT     time.Duration
+	Behind  bool    // this machine has lately been too busy to keep time, which lengthens every round trip
 	Sized   float64 // the rate that all its lanes together are meant for; 0 if that is not known
 	Busy    bool    // some site has work
 	Soon    bool    // a step is about to begin

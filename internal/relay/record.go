@@ -83,3 +83,11 @@ func (o *Outlet) blamePartner(now time.Time) {
 func (o *Outlet) Shuns(now time.Time, far uint8) bool {
 	return o.relay.FarSick(now, o.to, far) || now.Sub(o.record.blamed[far]) < blameTime
 }
+
+// Unhurried reports whether the link works by some lane, and is so slow that handshakes with many far relays at once could fill it.
+// They would all run out of time together, again and again, and take that lane down too.
+func (o *Outlet) Unhurried() bool {
+	const longTrip = 500 * time.Millisecond
+	link := o.relay.site.rows[o.relay.cfg.Site].Links[o.to]
+	return link.Up && (o.Crawls() || link.RTT >= longTrip)
+}

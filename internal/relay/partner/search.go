@@ -49,6 +49,8 @@ type Site[R comparable] interface {
 	Busy() bool
 	// Crawls reports whether a chunk takes the lane seconds.
 	Crawls() bool
+	// Unhurried reports whether to call one relay at a time.
+	Unhurried() bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
 	Call(R) Call
 }
@@ -140,6 +142,8 @@ func (s *Search[R]) Tick(now time.Time) {
 	case now.Before(s.callAt):
 	case s.round == nil:
 		s.beginRound(now)
+	case s.callsLeft() && s.site.Unhurried(): // the next is called when the last has failed
+		s.callAt = now.Add(CheckEvery)
 	case s.callsLeft():
 		s.callNext(now)
 	}

@@ -57,6 +57,8 @@ func (s *script) Busy() bool { return s.busy }
 
 func (s *script) Crawls() bool { return s.crawls }
 
+func (s *script) Unhurried() bool { return false }
+
 func (s *script) Candidates() []string { return s.relays }
 
 func (s *script) Call(to string) Call {

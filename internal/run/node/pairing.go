@@ -113,6 +113,12 @@ func (p *pairing) Crawls() bool {
 	return p.outlet.Crawls()
 }
 
+func (p *pairing) Unhurried() bool {
+	p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Unhurried()
+}
+
 func (p *pairing) Call(to config.Relay) partner.Call {
 	c := &call{pairing: p, with: to}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -42,6 +42,8 @@ const (
 	// If the first connection takes longer than slowDial to open, the others are opened one at a time.
 	// Their handshakes would otherwise fill a slow link, and all run out of time together.
 	slowDial = 1500 * time.Millisecond
+	// So they are if it takes far longer than dialTrips round trips. Each then waits dialRest times as long as the last took.
+	dialTrips, dialRest = 4, 4
 )
 
 // Lane is the sending end.
@@ -61,11 +63,14 @@ type Lane struct {
 	starved   bool      // a connection has found nothing to send since then
 	busyUntil time.Time // by the operator's cap
 	ahead     lane.Precedence
+	conns     map[*connection]bool
+	crawl     crawl
+	sole      *connection // see mayTake
 }
 
 // New returns a lane that opens its connections with dial.
 func New(source lane.Source, dial func(context.Context) (*secure.Conn, error)) *Lane {
-	return &Lane{source: source, dial: dial, control: drive.NewSignal(), data: drive.NewSignal()}
+	return &Lane{source: source, dial: dial, control: drive.NewSignal(), data: drive.NewSignal(), conns: make(map[*connection]bool)}
 }
 
 // Wake implements lane.Lane.
@@ -86,8 +91,8 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		first.Do(func() {
 			dial := l.dial
-			if time.Since(began) > slowDial {
-				dial = inTurn(dial)
+			if time.Since(began) > min(slowDial, dialTrips*leastTrip(conn)+crawlQueue) {
+				dial = l.inTurn()
 			}
 			for range dataConns {
 				conns.Go(func() { l.keepUp(ctx, dial, false) })
@@ -106,13 +111,21 @@ func (l *Lane) Run(ctx context.Context) {
 
 type dialer = func(context.Context) (*secure.Conn, error)
 
-// inTurn returns a dialer that opens one connection at a time.
-func inTurn(dial dialer) dialer {
+// inTurn returns a dialer that opens one connection at a time, and no second one for chunks while the lane crawls.
+func (l *Lane) inTurn() dialer {
 	var turn sync.Mutex
+	var rested time.Time
 	return func(ctx context.Context) (*secure.Conn, error) {
 		turn.Lock()
 		defer turn.Unlock()
-		return dial(ctx)
+		sleep(ctx, reportTime) // until the last is counted as open
+		for l.hasEnough(rested) && ctx.Err() == nil {
+			sleep(ctx, pingTime)
+		}
+		began := time.Now()
+		conn, err := l.dial(ctx)
+		rested = time.Now().Add(dialRest * time.Since(began))
+		return conn, err
 	}
 }
 
@@ -148,11 +161,16 @@ func (l *Lane) report(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &l.state
-	s.Up = now.Sub(l.heard) < silence+4*s.RTT && (s.Up || l.open > 0)
+	patience, crossed := silence+4*s.RTT, l.read()
+	bytes := l.crawl.note(now, crossed)
 	if now.Sub(l.sampled) >= sampleTime {
 		s.Full = l.carried && !l.starved
 		l.sampled, l.carried, l.starved = now, false, false
 	}
+	if l.crawl.holds() { // frames are then answered too seldom to give a rate
+		s.Delivered, s.Full, patience = bytes, crossed.unsent, patience+crawlSilence
+	}
+	s.Up = now.Sub(l.heard) < patience && (s.Up || l.open > 0)
 	l.advice = l.source.Report(now, *s)
 	s.Sent, s.Delivered = mesh.Sent{}, 0
 }
@@ -173,6 +191,7 @@ type connection struct {
 	// These are guarded by Lane.mu.
 	sent      fifo.Queue[unanswered]
 	written   uint64
+	crossed   uint64 // as of the last reading
 	answered  time.Time
 	delivered bool // some frame that was not a ping
 	stuck     bool
@@ -204,6 +223,10 @@ func (l *Lane) watch(ctx context.Context, c *connection, before uint64) {
 func (l *Lane) countOpen(c *connection, change int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.conns[c] = true
+	if change < 0 {
+		delete(l.conns, c)
+	}
 	if !c.control {
 		l.open += change
 	}
@@ -245,7 +268,7 @@ func (l *Lane) carry(ctx context.Context, conn *connection) {
 		case slots <- struct{}{}:
 		case <-ctx.Done():
 		}
-		f := l.next(ctx, conn.control)
+		f := l.next(ctx, conn)
 		if f == nil {
 			break
 		}
@@ -274,12 +297,21 @@ func (l *Lane) carry(ctx context.Context, conn *connection) {
 }
 
 // next waits for a frame, or returns nil when ctx ends.
-func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
+func (l *Lane) next(ctx context.Context, c *connection) *wire.Frame {
+	control := c.control
 	wake, ping := l.data, (<-chan time.Time)(nil)
 	if control {
 		wake, ping = l.control, time.After(pingTime)
+		if l.crawls() {
+			ping = time.After(crawlPing)
+		}
 	}
 	for ctx.Err() == nil {
+		if !l.mayTake(c) {
+			wake.Raise() // for the one that may
+			sleep(ctx, pingTime)
+			continue
+		}
 		now := time.Now()
 		f := l.source.Next(now, control)
 		sleep(ctx, l.charge(now, f, control))

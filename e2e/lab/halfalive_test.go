@@ -59,13 +59,23 @@ func TestATCPLaneComesUpAcrossALongRoundTrip(t *testing.T) {
 }
 
 func TestTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	stepOverAVerySlowLink(t, "2")
+}
+
+func TestManyRelaysTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
 	known.Issue(t, "tcp-lanes-drown-a-slow-link", "still waiting until 1 more steps are done")
+	stepOverAVerySlowLink(t, "4")
+	stepOverAVerySlowLink(t, "12")
+}
+
+func stepOverAVerySlowLink(t *testing.T, relays string) {
 	sc, queueMs := pair(), 1000.0
 	sc.Job.Bytes, sc.Job.Rings = 2000, 1
 	for i := range sc.Links {
 		sc.Links[i].Mbps, sc.Links[i].QueueMs = scenario.Trace{{Mbps: 0.08}}, &queueMs
 	}
-	flags := append(flagsFor(t, sc), "--relays", "4", "--hosts", "1", "--steps", "100000", "--page", "127.0.0.1:0", "--block-udp")
+	flags := append(flagsFor(t, sc), "--relays", relays, "--hosts", "1", "--steps", "100000", "--page", "127.0.0.1:0", "--block-udp")
 	l := &loaded{t: t, running: start(t, "watch it at", flags...)}
 	if unshaped := l.describe(t).Unshaped; unshaped != "" {
 		testbed.Lacks(t, "nodes have no machines of their own: ", unshaped)

@@ -102,13 +102,9 @@ func starvedHub(t *testing.T, seed uint64, rivals int) {
 	cfg := only(cluster(5, 2, 2), func(a, b int) bool { return a == 0 || b == 0 })
 	cfg.relays[0] = 1
 	s := beginFrom(t, seed, cfg)
-	work := func(uint64, uint32) []collective.Spec {
-		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: 128 << 10}}
-	}
 	var jobs []*job
 	for i := range 3 {
-		cfg := collective.JobConfig{Name: fmt.Sprint("j", i), Hosts: s.everyHost(), Schedule: collective.Trees}
-		jobs = append(jobs, s.addJob(cfg, training{groups: 2, work: work}, math.MaxUint64))
+		jobs = append(jobs, s.trainAs(collective.JobConfig{Name: fmt.Sprint("j", i)}, 128<<10))
 	}
 	s.commits(jobs[0], 1)
 	hub := s.relayAt[0][0]
@@ -135,4 +131,24 @@ func TestJobsAdvanceBehindARelayThatControlFramesAloneOverload(t *testing.T) {
 	for seed := range uint64(4) {
 		starvedHub(t, seed+1, 199)
 	}
+}
+
+func TestAnImpatientJobCommitsAlongAThinChainOfSixteenSites(t *testing.T) {
+	known.Issue(t, "thin-chain-of-sixteen-sites", "never came about that more steps commit|aborted .* for no reason")
+	s := begin(t, chain(cluster(16, 1, 1), 2e6))
+	j := s.trainAs(collective.JobConfig{Name: "hasty", Patience: 2 * time.Second}, 64<<10)
+	s.commits(j, 1)
+	for a := range 15 {
+		s.links[a][a+1].linkSpec, s.links[a+1][a].linkSpec = slowLink(30e3), slowLink(30e3)
+	}
+	s.commits(j, 1)
+}
+
+// trainAs is train, for a job with a name and patience of its own.
+func (s *script) trainAs(cfg collective.JobConfig, size int) *job {
+	cfg.Hosts, cfg.Schedule = s.everyHost(), collective.Trees
+	work := func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: size}}
+	}
+	return s.addJob(cfg, training{groups: s.hosts[0], work: work}, math.MaxUint64)
 }

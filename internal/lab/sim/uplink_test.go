@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -17,13 +18,15 @@ type cloud struct {
 
 const cloudRate = 5e6
 
-func beginCloud(t *testing.T, out, in bool) *cloud {
+func beginCloud(t *testing.T, out, in bool) *cloud { return beginCloudFrom(t, scriptSeed(), out, in) }
+
+func beginCloudFrom(t *testing.T, seed uint64, out, in bool) *cloud {
 	t.Parallel()
 	cfg := cluster(4, 2, 1)
 	cfg.link = func(from, to int) linkSpec {
 		return linkSpec{capacity: cloudRate, delay: time.Duration(10+5*(from+to)) * time.Millisecond, queue: 50 * time.Millisecond}
 	}
-	c := &cloud{script: &script{newWorld(scriptSeed(), cfg), t}}
+	c := &cloud{script: &script{newWorld(seed, cfg), t}}
 	spec := linkSpec{capacity: cloudRate, queue: 50 * time.Millisecond}
 	// Only one site is narrow in one direction alone, or that would look like the other direction of the rest.
 	for site := range c.out {
@@ -163,5 +166,17 @@ func TestTenantsOnAllOfASitesLinksAreNoUplink(t *testing.T) {
 		c.wait(100 * time.Millisecond)
 		uplink := lead.relay.core.Table(lead.now())[0].Uplink
 		c.expect(uplink == mesh.Uplink{}, "the idle site is held to %.0f", uplink)
+	}
+}
+
+func TestAnInboundUplinkIsFoundInEveryWorld(t *testing.T) {
+	heavy(t)
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			c := beginCloudFrom(t, seed+1, false, true)
+			c.step(12 << 20)
+			c.wait(4 * time.Second)
+			c.expectUplink("before the second step", 0, 0, 1)
+		})
 	}
 }

@@ -55,6 +55,7 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 	}
 	u.quick += (load.Rate - u.quick) * weight(elapsed, quickMemory)
 	u.steady += (u.quick - u.steady) * weight(elapsed, steadyMemory)
+	u.steady = min(u.steady, load.Capacity) // after an overflow, frames are completed in bunches, faster than the links carry them
 	u.burst = max(u.burst*(1-weight(elapsed, burstMemory)), u.quick)
 	u.highest = max(u.highest*(1-weight(elapsed, longMemory)), u.steady)
 	// Links that are independent may all overshoot at once. Their own capacities then explain what they carried.
@@ -76,6 +77,9 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 	// As a step ends, news of its queue outlasts its traffic.
 	case max(load.Queue, load.Met) > targetQueue && u.quick > u.capacity/2, u.queued > 2*foundTime && u.quick > restShare*u.capacity:
 		u.believe(u.capacity + (u.quick-u.capacity)*weight(elapsed, followMemory))
+		if u.doubted {
+			u.believe(min(u.capacity, load.Capacity))
+		}
 		u.doubted = u.doubted && load.Capacity < checkGain*u.capacity
 	case u.steady > disproved*u.shown, u.doubted && u.steady > doubtDisproved*u.shown:
 		u.believe(0)

@@ -347,6 +347,10 @@ func (l *Link) memory() time.Duration { return capacityMemory + 2*l.blur() }
 
 // learnFull takes a sample that found the link full, and that took span to arrive.
 func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
+	// Late reports of earlier slots have been counted in this one. The link would seem several times as fast, and its tenants be driven off.
+	if l.pulsing() && s.sent > mostGain*s.ordered+leastProbe {
+		return
+	}
 	served := s.sent // packets that chance loses have taken their turn
 	if overflowed || l.pulsing() {
 		served = l.loss.passed(s.sent, s.lost)

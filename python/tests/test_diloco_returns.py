@@ -111,7 +111,7 @@ def test_a_checkpoint_of_the_first_round_is_preferred_to_none(sites):
     assert [weights for weights, _ in ends] == [alone(14, delay=0)] * 3
 
 
-@pytest.mark.parametrize("torn", [(4, 3), (4, 1)], ids=["one round", "two rounds"])
+@pytest.mark.parametrize("torn", [(4, 3), (4, 1), (7, 4)], ids=["one round", "two rounds", "a later round"])
 def test_ranks_with_checkpoints_of_different_iterations_begin_the_round_again(sites, torn):
     ends = run_twice(sites, hosts=(0, 1), saved_at=dict.fromkeys(SITES, (4, 4)) | {"north": torn})
     assert all(weights == ends[0][0] for weights, _ in ends)
@@ -136,10 +136,10 @@ def breaking(rank):
     logging.getLogger("braid").addHandler(said := logging.handlers.BufferingHandler(100))
     for _ in Learner(network()).join().diloco.iterations(14):
         break
-    return any("differs from the other sites'" in record.getMessage() for record in said.buffer)
+    return any("only in diloco.state_dict()" in record.getMessage() for record in said.buffer)
 
 
-def test_a_site_that_leaves_its_loop_is_told_that_its_model_is_its_own(sites):
+def test_a_site_that_leaves_its_loop_is_told_where_its_own_model_is(sites):
     sites.launch(breaking)
     assert sites.result()
 

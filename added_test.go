@@ -40,6 +40,9 @@ func (s *stage) addRelays(count int, sites ...mesh.Site) {
 
 func eachGrowth(t *testing.T, play func(s *stage, cfg JobConfig, grow func() (wake func()))) {
 	for _, c := range []struct{ sites, relays, added int }{{1, 1, 3}, {1, 2, 2}, {1, 2, 6}, {1, 4, 6}, {2, 1, 4}, {2, 2, 6}, {3, 1, 3}} {
+		if testing.Short() && c.added > 3 {
+			continue
+		}
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			eachKind(t, c.sites, func(s *stage, minSites int) {

@@ -15,9 +15,11 @@ Lateness no longer takes promises early. A fixed job keeps the old rule: it seal
 **Tried.** Fresh promises alone leave a gap of a round trip. Choosing a successor with no quorum was dropped, since founders read successors from the panel. Taking seals back was dropped, since a stale settlement could then be chosen.
 The first model let a host follow a move after it had learnt of a successor, and rightly failed.
 
-**Full disks.** If half of the sites' disks all filled between a change's promises and its acceptance, there was no relay to move to, and the job waited. Now, if every member has sealed and is heard, and a ballot has stalled, a vote counts that is only in memory, as long as its relay has never restarted.
-One that then restarts has an old disk, as the promises already count it. With two, a second successor could be chosen (`register.pml` with `FULL_DISKS`), but only by a delegate that was cut off in the round trip before it heard of the first. No change begins on such votes.
+**Open.** If half of the sites' disks all fill between a change's promises and its acceptance, there is no relay to move to. The job names them, and waits until one is mended. A panel of voters that count in memory would close that,
+but founders could not read its successor after a restart. `TestDisksThatFillJustAfterTheSealsStopNoStep` is expected to fail.
 
-Having every delegate agree on the successor, in place of the panel, was weighed too. Each must first swear off whatever the panel has accepted. If one then dies, the rest cannot tell which it learnt of, and would wait for good.
+One way was built, and taken out again (a27f11cb). While every member had sealed and was heard, a vote counted that was only in memory, if its relay had never restarted. The test passed, wherever in the change the disks filled.
+But once two of three restart, which is how full disks are often mended, a delegate that has missed the successor could have another chosen: `register.pml` with `FULL_DISKS`. A wait that names its cause is better.
+The view's delegates could instead agree, all of them, on a successor with the same seats. Each must first swear off whatever the panel has accepted. If one then dies, the rest cannot tell whether it learnt of that one or of theirs, and would wait for good where now they wait for a disk. That was not built.
 
-**Test.** `TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob`, `TestDisksThatFillWhileALateSiteReplaysStopNoStep`, `TestDisksThatFillJustAfterTheSealsStopNoStep`, `TestDisksThatFillAtAnyMomentOfAChangeStopNoStep`, `TestLateAmidRelayFaultSeeds`, and `compose.pml` with `ELASTIC`, which fails with `ANY_ORDER`.
+**Test.** `TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob`, `TestDisksThatFillWhileALateSiteReplaysStopNoStep`, `TestLateAmidRelayFaultSeeds`, and `compose.pml` with `ELASTIC`, which fails with `ANY_ORDER`.

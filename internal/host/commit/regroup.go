@@ -17,8 +17,6 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 	if a.members[0].seat.Site() == a.self {
 		v.move(a.now, d.memberNews(a))
 	}
-	// Seals cannot be taken back, so disks that failed just after them would stop every step.
-	v.proposer.InMemory = a.audible&a.where(func(m attendee) bool { return m.sealed }) == a.all && (v.proposer.InMemory || len(v.proposer.Stalled()) > 0)
 	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
 	d.site.prepared = v.maySeal()
 	if g.imminent && a.audible&a.where(func(m attendee) bool { return m.prepared }) != 0 { // its seal then goes with its accusation

@@ -34,10 +34,6 @@ const (
 
 // Proposer is one delegate's part in choosing the successors of a run's views.
 type Proposer struct {
-	// InMemory has votes count that a failed disk could not save, if their relays have never restarted. Each that then does has an old disk.
-	// Set it only while every host that could propose is in touch, and so is about to hear of the successor.
-	InMemory bool
-
 	poll
 	round   uint64 // the highest that it has used or heard of,
 	roundOf uint64 // in this view
@@ -164,7 +160,6 @@ func (p *Proposer) Answered(now time.Time, a *panel.Answer) {
 		return
 	}
 	record, _ := a.Record()
-	voter := p.voterOf(a)
 	switch {
 	case a.Refusal == panel.Superseded:
 		p.round = max(p.round, record.Promised.Round)
@@ -178,26 +173,15 @@ func (p *Proposer) Answered(now time.Time, a *panel.Answer) {
 		if record.Accepted.After(p.latest) {
 			p.latest, p.successor = record.Accepted, record.Successor
 		}
-		p.count(now, voter)
-	case slices.Contains(p.eligible, voter):
-		p.count(now, voter)
+		p.count(now, a.Voter)
+	case slices.Contains(p.eligible, a.Voter):
+		p.count(now, a.Voter)
 	default:
 		p.eligible = p.eligible.without(a.Voter)
 		if !p.enough(p.eligible) {
 			p.prepare(now)
 		}
 	}
-}
-
-func (p *Proposer) voterOf(a *panel.Answer) panel.Voter {
-	if p.InMemory && a.Voter.Copy == 0 {
-		for _, listed := range p.view.Panels {
-			if i := answers(listed.Voters).index(a.Voter); i >= 0 && listed.Voters[i].Life == a.Voter.Life {
-				return listed.Voters[i]
-			}
-		}
-	}
-	return a.Voter
 }
 
 func (p *Proposer) asking() bool {

@@ -43,6 +43,7 @@ Three checks in a row found a path that came to mean something else between two 
   If one of those is moved out of reach, or is in an overlay's lower layer, the copy fails and its old files are kept apart.
 - After the syncs, one check goes from the offered path down to every folder. A move that comes later is a move of a finished copy.
 - A lone file keeps the old one by a hard link, or else by `RENAME_EXCHANGE`. With neither it takes a whole merge, so its name is free for a moment.
+- At first only some errors counted as a refusal to link. That failed every merge on an rclone mount, which answers `EIO`.
 - Sending every copy through a merge would be one rule fewer. But a restart would then take apart a new folder that had appeared whole.
 - Recovery has no descriptors, so it searches for a moved folder by its inode number and birth time. With no birth time it does not, since a deleted folder's number is soon used again.
 
@@ -64,4 +65,5 @@ A failure leaves the old tree. Only a kill after the last rename may leave the w
 - The lock is closed before its folder is removed. Copies to exFAT on FUSE then left no partial folder.
 - NFS and FUSE keep a deleted file in its folder while it is open. Replaced files that are held so go to the partial folder, for a later copy to remove. The test only imitates that.
 - The manual called every link to a folder an error, though one that is named as the source has always been copied. The manual was corrected.
+- On `rclone mount --vfs-cache-mode full` (1.60.1), a merge succeeds and its replaced files never reach the back end. A shell's `sync`, `mv` of a folder and `mv` of a file lose that file too. No call there says whether a file has been uploaded.
 - Real NFS, Lustre and SMB, ext4's casefold, and a real memory limit were not tried. Tests refuse the flags of `renameat2`, as NFS does.

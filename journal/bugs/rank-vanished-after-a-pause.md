@@ -9,6 +9,8 @@
 **Tried.** Another drawn trial, on real processes, recorded the status and signal of every rank. It ran the documented scripts under DDP and FSDP2, and killed, cut and paused ranks, agents and sites for 2 to 60 s.
 In 35 runs, with about 270 faults of which 170 were pauses, each of some 340 ends was a success, a traceback, or the trial's own kill. 33 runs gave the model that one process computes.
 The other two met the trial's time limit on a starved machine, while they were still committing.
+An independent check seemed to see it once more, at a site of ten ranks with `BRAID_SITE_REDUCE=native`. In that layout, 70 pauses of ranks and agents, of up to 20 s, ended none.
+On the same machine one rank of a drawn program, which nothing had paused, died of SIGKILL. The kernel had killed nothing for memory. Other fault tests ran beside it, with only 32,768 process ids, so a signal for a stale id may be the cause of all three. That was not shown.
 
 **Fix.** None for the cause. A second reading found two ways in which a rank could end with no word, and each now says why. Neither is known to be what the trial saw.
 - `braid agent -- COMMAND` and the lab only passed on the status of a command that a signal had ended, as for want of memory or a crash in native code. A shell would have named the signal, but saw an ordinary exit.

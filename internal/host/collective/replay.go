@@ -62,6 +62,7 @@ func (c *catchUp) unpack(now time.Time) bool {
 		s.replay[group] = r.Rest()
 		size += len(s.replay[group])
 	}
+	c.sizes.result = size
 	c.due, c.results, c.ahead = s, c.results[1:], min(aheadBytes/size+1, aheadCommits)
 	return true
 }
@@ -112,6 +113,10 @@ func (s *Step) sealReplay(now time.Time) {
 			s.failReplay(now)
 			return
 		}
+	}
+	s.comparing = !s.foundersAgree(now)
+	if s.comparing {
+		return
 	}
 	s.voted = true
 	s.job.elastic.ledger.Hold(now, s.job.elastic.applied+1)

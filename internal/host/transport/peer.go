@@ -39,7 +39,7 @@ type peer struct {
 	challenge    uint64
 	birth        birth
 	older        lifetime      // by how much that incarnation is older than this host
-	olderAtFirst time.Duration // older.most when it was first believed, had that hello waited out this host's pauses
+	olderAtFirst time.Duration // older.most when it was first believed, had that hello been as late as it can have been
 	former       []uint64      // incarnations that have been replaced: see fence.go
 	contest      contest
 	calledAll    time.Time     // see mayCallAll
@@ -49,9 +49,10 @@ type peer struct {
 	stalled      bool
 	heard        time.Time
 	greeted      time.Time
-	unanswered   int // hellos
-	notices      int // control messages that are neither acknowledged nor cancelled
-	requests     int // likewise, and counted apart
+	calledSince  time.Time // when it was first sent a hello since it was last heard
+	unanswered   int       // hellos
+	notices      int       // control messages that are neither acknowledged nor cancelled
+	requests     int       // likewise, and counted apart
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
@@ -114,6 +115,9 @@ func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask, sealed b
 }
 
 func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, dismissed uint64) []byte {
+	if !p.calledSince.After(p.heard) {
+		p.calledSince = now
+	}
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
 	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), dismissed)
@@ -161,7 +165,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return Invalid
 	}
 	if adopted {
-		p.protocol, p.birth, p.contest, p.olderAtFirst = protocol, born, contest{}, life.most-t.lifetime(now).least
+		p.protocol, p.birth, p.contest, p.olderAtFirst = protocol, born, contest{}, life.most+now.Sub(cmp.Or(p.calledSince, now))-t.lifetime(now).least
 		t.adopt(now, p, pkt.From)
 	}
 	if own := t.lifetime(now); alive && pkt.From == p.incarnation {

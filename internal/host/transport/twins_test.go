@@ -15,7 +15,8 @@ import (
 // twin is one of two live processes of a host, as some peer hears it.
 type twin struct {
 	born, delay, leap time.Duration
-	lead              uint64 // tells apart the relays that led its site when it started
+	frozen            time.Duration // until the peer hears it, with its first hello on the way
+	lead              uint64        // tells apart the relays that led its site when it started
 }
 
 // dismissed reports which of them a peer that is new to both tells to stop.
@@ -31,10 +32,15 @@ func dismissed(twins [2]twin) (told [2]bool) {
 		process.Access.FirstAt = start.Add(number * access.IdlePeriod)
 	}
 	p, now := judge.peer(both[0].Self()), start.Add(30*time.Second)
-	for range 40 {
+	judge.writeHello(start, p, 0, true, 0)
+	for round := range 40 {
 		for i, from := range both {
 			sent := now.Add(-twins[i].delay)
 			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
+			if round == 0 {
+				sent = sent.Add(-twins[i].frozen)
+			}
+			from.awake -= twins[i].frozen
 			hello := from.writeHello(sent.Add(twins[i].leap), from.peer(judge.Self()), p.challenge, false, 0)
 			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
 		}
@@ -85,5 +91,12 @@ func TestOnlyTheOlderOfTwoProcessesIsDismissed(t *testing.T) {
 		if told := dismissed(twins); !told[older] || told[1-older] {
 			t.Errorf("of %+v it dismisses %v", twins, told)
 		}
+	}
+}
+
+func TestAHelloThatWasHeldUpDoesNotMakeAFreezePassForALeap(t *testing.T) {
+	old := twin{frozen: 29 * time.Second}
+	if told := dismissed([2]twin{old, {born: 10 * time.Second, lead: 1}}); !told[0] || told[1] {
+		t.Errorf("it dismisses %v", told)
 	}
 }

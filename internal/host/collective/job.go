@@ -157,7 +157,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading, Protocol: e.transport.Protocol,
-		Send: j.sender(e.transport.PostState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
+		Send: j.sender(j.postState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
 		Paused: e.transport.Paused(now),
 	}
 	e.transport.Keys.Draw(ledger.Secret[:])
@@ -189,6 +189,15 @@ func (j *Job) ask(to mesh.Site, q panel.Question) {
 }
 
 // sender returns what the ledger sends its messages with.
+// postState lets a slow path thin the job's news, but not so far that a lost message or two would use up the peer's patience.
+func (j *Job) postState(now time.Time, to mesh.Host, typ transport.Type, head, body []byte) {
+	patience := j.cfg.Patience
+	if j.cfg.MinSites > 0 {
+		patience = cmp.Or(patience, commit.DefaultElasticPatience)
+	}
+	j.engine.transport.PostState(now, to, typ, head, body, patience/3)
+}
+
 func (j *Job) sender(post func(time.Time, mesh.Host, transport.Type, []byte, []byte)) func(mesh.Host, []byte) {
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	return func(to mesh.Host, msg []byte) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,13 +25,14 @@ type state struct {
 	peer       *peer
 	epoch      uint32
 	typ        Type
-	head, body []byte    // body is nil unless one is waiting
+	head, body []byte // body is nil unless one is waiting
+	within     time.Duration
 	free       time.Time // when the next may go
 }
 
 // PostState is Post for a series of payloads of which each replaces the last, and that have the same head.
-// On a path so slow that they would crowd out chunks, only the latest is sent now and then.
-func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body []byte) {
+// On a path so slow that they would crowd out chunks, only the latest is sent now and then: but at least once within a time, if that is not zero.
+func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body []byte, within time.Duration) {
 	p := t.peer(to)
 	i := slices.IndexFunc(t.states, func(s state) bool { return s.peer == p && s.typ == typ && slices.Equal(s.head, head) })
 	if i >= 0 {
@@ -45,8 +47,9 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 	takes := max(float64(len(body)+stateOverhead)/shortest.capacity, mesh.AnswerBytes/shortest.back)
 	gap := min(min(seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.sites)-1), mostStateGap)
 	gap = max(gap, min(seconds(float64(len(body)+stateOverhead)/shortest.share/stateShare), hopStateGap))
+	gap = min(gap, cmp.Or(within, gap))
 	if gap >= leastStateGap {
-		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), free: now.Add(gap)})
+		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), within: within, free: now.Add(gap)})
 		t.TickBy(now.Add(gap))
 	}
 }
@@ -63,7 +66,7 @@ func (t *Transport) tickStates(now time.Time) {
 	})
 	for _, s := range due {
 		if s.body != nil && s.epoch == s.peer.epoch {
-			t.PostState(now, s.peer.host, s.typ, s.head, s.body)
+			t.PostState(now, s.peer.host, s.typ, s.head, s.body, s.within)
 		}
 	}
 }

@@ -69,6 +69,7 @@ type Engine struct {
 	epoch        time.Time
 	early        int
 	earlyLimit   int
+	deferred     deferrals
 	leastResults int
 	tasks        tasks
 	worker       *codec.Worker // for RunTasks
@@ -97,8 +98,9 @@ func (e *Engine) dismiss(now time.Time) {
 
 // answered passes a relay's answer to the job that asked.
 func (e *Engine) answered(now time.Time, answer panel.Answer) {
-	if j := e.job(answer.Name); j != nil {
+	if j := e.job(answer.Name); j != nil && j.unread.Heeds(&answer) {
 		j.now = now
+		j.inheritFrom(now, &answer)
 		j.ledger.Answered(now, answer)
 		j.settle(now)
 		return
@@ -214,6 +216,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 func (e *Engine) Tick(now time.Time) {
 	e.transfers.Tick(now)
 	e.tickDebts(now)
+	e.tickDeferred(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}

@@ -51,13 +51,14 @@ type peer struct {
 	greeted      time.Time
 	calledSince  time.Time // when it was first sent a hello since it was last heard
 	unanswered   int       // hellos
-	notices      int       // control messages that are neither acknowledged nor cancelled
-	requests     int       // likewise, and counted apart
+	notices      int       // control messages, other than requests, that are neither acknowledged nor cancelled
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
-	held         queue // while it lags: see lag.go
+	held         queue // while its window is full: see lag.go
 	inFlight     int   // bytes of chunks
+	window       lagWindow
+	control      [controlKinds]controlQueue
 	acks         acks
 	ways         scouting
 }
@@ -197,6 +198,7 @@ func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
 		return
 	}
 	p.epoch++ // which cancels its messages, wherever they are queued
+	t.resumeAll(now, p)
 	for _, h := range t.handlers {
 		if h != nil {
 			h.PeerRestarted(now, p.host)

@@ -41,6 +41,8 @@ const (
 	TypeCommit
 	TypeTransfer
 	typeScout
+	typeWant
+	typeReferral
 	types
 )
 
@@ -80,11 +82,14 @@ type Message struct {
 	Everywhere bool
 	// Avoid is the sites that a detour should not pass through. The shortest path may, and so may a message that keeps failing.
 	Avoid mesh.SiteSet
-	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and request.go.
+	// Topic, if not 0, is shared by messages of one type that their receiver would refuse for one reason: see refusal.go and control.go.
 	Topic uint64
+	// Flow, if not 0, is shared by chunks that together are sure of a part of their queue, whatever the others' priorities: see queue.go.
+	Flow uint64
 
 	done      bool
 	sent      bool
+	deferred  bool // until its receiver asks for it
 	failures  int
 	refusals  int
 	bounces   int
@@ -96,7 +101,7 @@ type Message struct {
 	failedBy  []*access.Relay // since it last tried them all
 	queue     *queue          // that it waits in, if any
 	place     int             // in that
-	earlier   *Message        // its neighbours there, in order of arrival
+	earlier   *Message        // its flow's neighbours there, in order of arrival
 	later     *Message
 	overdue   bool // it is next there, whatever its priority
 	peer      *peer
@@ -120,13 +125,14 @@ type Shelver interface {
 // Verdict is what a Handler did with a message.
 type Verdict uint8
 
-// Only a refused message will come again.
+// Only a refused or deferred message will come again.
 const (
 	Used     Verdict = iota
 	Kept             // the handler now owns the frame
 	Repeated         // a duplicate, or no longer wanted
 	Refused          // no room yet
 	Invalid
+	Deferred // no room yet, and the handler will ask for it: see deferral.go
 )
 
 // Handler is a layer above.
@@ -167,6 +173,7 @@ type Transport struct {
 	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	referrals     referrals
 	newestFile    panel.Edition      // that any relay has answered with
 	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
 
@@ -182,12 +189,14 @@ type Transport struct {
 	attended    []*peer   // those that need hellos or keep-alives
 	busySince   time.Time // when the table began to show work; zero at rest
 	acking      []*peer   // those that are owed acknowledgements
+	echoing     []*peer   // those that will get them again
 	scouted     []*peer   // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
 	crowds      crowds
 	delayed     []delay
 	backoffs    []*backoff
+	backoffOf   map[topic]*backoff
 	states      []state
 	counter     uint64 // numbers flights, and orders messages
 	turn        int    // the route that is served first
@@ -210,10 +219,12 @@ func New(cfg Config, now time.Time) *Transport {
 		incarnation: cfg.Rand.Uint64() | 1,
 		peers:       make(map[mesh.Host]*peer),
 		flights:     make(map[uint64]*flight),
+		backoffOf:   make(map[topic]*backoff),
 		born:        now,
 		deadline:    now,
 	}
 	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
+	t.referrals = referrals{awaited: map[panel.Address]time.Time{}, referrers: map[uint64]mesh.Host{}}
 	t.SetHosts(cfg.Hosts)
 	return t
 }
@@ -251,8 +262,6 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	m.epoch = m.peer.epoch
 	if m.isNotice() {
 		m.peer.notices++
-	} else if m.isRequest() {
-		m.countRequest()
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
 		m.Mode = Direct
@@ -286,8 +295,6 @@ func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
 func (t *Transport) Cancel(m *Message) {
 	if !m.done && m.peer != nil && m.isNotice() {
 		m.peer.notices--
-	} else if !m.done && m.peer != nil && m.isRequest() {
-		m.peer.requests--
 	}
 	m.leaveQueue()
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
@@ -375,10 +382,14 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 		return Invalid
 	}
 	t.heard(now, p)
-	wait, verdict := f.Wait(), Used
+	wait, class, verdict := f.Wait(), f.Class(), Used
 	switch {
 	case typ == typeAck:
 		return t.acked(now, p, pkt.Payload)
+	case typ == typeWant:
+		verdict = t.takeWanted(now, p, pkt.Payload)
+	case typ == typeReferral:
+		verdict = t.takeReferral(now, from, pkt.Payload)
 	case typ < types && t.handlers[typ] != nil:
 		verdict = t.handlers[typ].Deliver(now, from, pkt.Payload, f)
 	case typ != typePing:
@@ -386,6 +397,9 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	}
 	if pkt.Number != 0 {
 		t.acknowledge(now, p, pkt.Number, wait, verdict)
+	}
+	if class != wire.Control {
+		t.echoLater(now, p)
 	}
 	return verdict
 }
@@ -437,6 +451,7 @@ func (t *Transport) Tick(now time.Time) {
 		t.peers[h].confirmed = false
 	}
 	t.tickPeers(now)
+	t.tickEchoes(now)
 	t.tickFlights(now)
 	t.tickBackoffs(now)
 	t.tickScouts(now)

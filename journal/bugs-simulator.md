@@ -94,7 +94,7 @@ They failed on 79366a2, among thousands beyond those that CI runs. They pass now
 - `TestSuccessionSeeds` 4159 ran out of time in two known waits. The job was lost 38 s into the minute that it is allowed. Its founders [waited for a crashed host](bugs/founder-waits-for-a-crashed-host.md),
   and then [for a dead relay](bugs/elastic-job-waits-for-relays.md). They named each, but the simulated operator takes 10 s over each, and the minute ended before the second.
 - `TestElasticSeeds` 8503 left a healthy site out 9 s after the last fault, with a patience of 600 ms. Its only way to most members was through a site that had lost half of what it sent.
-  Those lanes were still at 30 kB/s, against 2.5 MB/s the other way, and news by them was 800 ms old. So the cause seems to be a rate that recovers slowly, where the judge allows 5 s. That is read from the run's last state, and has no test or fix.
+  Those lanes were still at 30 kB/s, against 2.5 MB/s the other way, and news by them was 800 ms old. So the cause seems to be a rate that recovers slowly, where the judge allows 5 s. [It has since been traced.](bugs/healthy-site-is-left-out.md)
 
 ## What it does not cover
 

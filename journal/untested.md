@@ -4,5 +4,5 @@
 | --- | --- |
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
-| [A healthy site is left out](bugs-simulator.md#three-seeds-that-pass-only-by-luck) | It no longer shows in its two seeds, nor in 72 scripted worlds |
+| [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |
 | [Stalls on starved processors](bugs/stalls-on-starved-processors.md) | The simulator does not show them |

@@ -56,7 +56,8 @@ func (r *round) suspect() Fault {
 		if r.quiet(p) {
 			s, f = absent, absent.fault(p.host)
 		}
-		if suspicion[s] > suspicion[worst] {
+		awaitsRelays := worst == finished && f.Cause == Silent
+		if suspicion[s] > suspicion[worst] || (awaitsRelays && !suspect.exists() && !r.unchecked.exists()) {
 			worst, suspect = s, f
 		}
 	}

@@ -310,3 +310,17 @@ func TestRandomFaultsOfRelaysToo(t *testing.T) {
 		})
 	}
 }
+
+func TestEverySiteNamesTheRelaysThatOneWaitsFor(t *testing.T) {
+	w := joined(t, 1, 1)
+	w.commitOne()
+	w.relays.stop(siteAt(1), 0)
+	w.relays.stop(siteAt(1), 1)
+	w.each(w.vote)
+	w.pass(5 * time.Second)
+	w.each(func(n *node) {
+		if f := n.Suspect(w.now); !strings.HasSuffix(f.Detail, "relay 0 of site3, relay 1 of site3") {
+			t.Errorf("%v waits for %v", n.host, f)
+		}
+	})
+}

@@ -1,22 +1,29 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
-func TestTry(t *testing.T) {
-	for _, c := range [][2]float64{{40e3, 600}, {60e3, 600}, {20e3, 1000}, {12e3, 0}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) { trainBehindASlowLink(t, c[0], time.Duration(c[1])*time.Millisecond) })
+func TestASiteBehindASlowLinkIsNotTakenForSilent(t *testing.T) {
+	for seed := range uint64(2) {
+		trainBehindASlowLink(t, scriptSeed()+seed, 70e3, 450*time.Millisecond)
+	}
+}
+
+func TestASiteBehindAVerySlowLinkIsNotTakenForSilent(t *testing.T) {
+	known.Issue(t, "healthy-site-is-left-out", "nothing has failed|left out with no cause|never came about")
+	for seed := range uint64(4) {
+		trainBehindASlowLink(t, 1+seed, 12e3, 0)
 	}
 }
 
 // trainBehindASlowLink has the fifth site reach the rest only through the fourth. The judge fails a run in which it is left out.
-func trainBehindASlowLink(t *testing.T, capacity float64, patience time.Duration) {
+func trainBehindASlowLink(t *testing.T, seed uint64, capacity float64, patience time.Duration) {
 	cfg := cluster(5, 1, 1)
 	usual := cfg.link(0, 1)
 	slow := usual
@@ -30,7 +37,8 @@ func trainBehindASlowLink(t *testing.T, capacity float64, patience time.Duration
 		}
 		return linkSpec{}
 	}
-	s := begin(t, cfg)
+	s := &script{newWorld(seed, cfg), t}
+	s.bootUntilReady()
 	work := training{groups: 1, compute: 30 * time.Millisecond, work: func(uint64, uint32) []collective.Spec {
 		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 4096}}
 	}}

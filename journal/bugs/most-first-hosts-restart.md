@@ -16,6 +16,7 @@ a fixed job's hosts stay in doubt until that host is back.
 four of some thousands of drawn runs lost the job, since that host died first. The view now says which release its first hosts have.
 The first form also hung a fixed job whose relays and one host had restarted, as its panel could not move to take the note. The commit now goes into the next view.
 Doing that for a host that was only silent lost a job whose hosts all lived, when the relays' disks were empty too.
+Relays at first kept notes in their cache of runs, and so denied one after thousands of other runs had been asked about (`TestARelayNeverDeniesANoteThatItHasTaken`).
 
 **Open.** If a voter of those sites restarts or dies along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
 

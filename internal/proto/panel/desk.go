@@ -1,7 +1,6 @@
 package panel
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -47,6 +46,8 @@ type Desk struct {
 	unmet  []Address // but for those that have left the cluster file
 	health Health
 	recent [2]map[RunID]summary // the younger first
+
+	notebook notebook
 }
 
 // Health is how a relay's disk fares.
@@ -66,7 +67,6 @@ type summary struct {
 	standing Standing
 	stamp    Stamp
 	checks   uint32
-	note     Note
 	copied   []uint64
 }
 
@@ -83,7 +83,7 @@ type chore struct {
 
 // NewDesk takes over an acceptor. It calls wake, which must not block, whenever Take may have something new.
 func NewDesk(a *Acceptor, wake func()) *Desk {
-	return &Desk{acceptor: a, wake: wake, self: a.self, recent: [2]map[RunID]summary{{}}}
+	return &Desk{acceptor: a, wake: wake, self: a.self, recent: [2]map[RunID]summary{{}}, notebook: notebook{notes: map[RunID]Note{}}}
 }
 
 // Ask takes a host's question. It calls reply at once, or from Finish, or both; or never, if too much is waiting.
@@ -97,7 +97,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 			d.remember(q.Run, s)
 		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
-		answer.Voter.Copy, answer.Copied, answer.Note = s.copy, s.copied, d.note(q)
+		answer.Voter.Copy, answer.Copied, answer.Note = s.copy, s.copied, d.notebook.take(q, s.standing)
 		reply(now, d.signed(now, answer))
 		if !s.stamp.After(q.Stamp) {
 			return
@@ -107,7 +107,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 	var s summary
 	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.get(q.Run).summary() }, done: func(now time.Time) {
 		d.remember(q.Run, s)
-		answer.Checks, answer.Note = d.recent[0][q.Run].checks, d.note(q)
+		answer.Checks, answer.Note = d.recent[0][q.Run].checks, d.notebook.take(q, s.standing)
 		reply(now, d.signed(now, answer))
 	}})
 }
@@ -182,7 +182,7 @@ func (d *Desk) recall(id RunID) (s summary, known bool) {
 }
 
 func (d *Desk) remember(id RunID, s summary) {
-	s.checks, s.note = max(s.checks, d.recent[0][id].checks), cmp.Or(d.recent[0][id].note, d.recent[1][id].note)
+	s.checks = max(s.checks, d.recent[0][id].checks)
 	if len(d.recent[0]) >= remembered {
 		d.recent = [2]map[RunID]summary{{}, d.recent[0]}
 	}

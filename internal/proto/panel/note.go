@@ -1,5 +1,7 @@
 package panel
 
+import "math"
+
 // Note is what a relay remembers of the commits that its site's delegate has found in one view. It is kept only in memory,
 // so steps wait for no disk, and an old disk cannot bring back an old one. It says nothing of the relay's earlier lives.
 type Note struct {
@@ -23,13 +25,31 @@ func (n *Note) Merge(other Note) {
 	}
 }
 
-// note takes in a question's, of a run that has just been remembered, and returns the relay's own.
-func (d *Desk) note(q Question) Note {
-	if q.Note.View == 0 {
+// mostNotes is how many unfinished runs a relay keeps notes of, in some 20 MB.
+const mostNotes = 1 << 18
+
+// notebook has a relay's. It drops none of an unfinished run, since a reader would take that to mean that nothing was committed.
+type notebook struct {
+	notes map[RunID]Note
+	full  bool // it may have passed over some run, and so begins no more
+}
+
+// take adds a question's note, and returns the relay's own. That is the zero value if it keeps none, and of no real view if the run is over.
+func (b *notebook) take(q Question, standing Standing) Note {
+	note, kept := b.notes[q.Run]
+	b.full = b.full || len(b.notes) >= mostNotes
+	if standing.Finished() {
+		delete(b.notes, q.Run)
+	}
+	switch {
+	case q.Note.View == 0:
+		return Note{}
+	case standing.Finished():
+		return Note{View: math.MaxUint64}
+	case !kept && b.full:
 		return Note{}
 	}
-	s := d.recent[0][q.Run]
-	s.note.Merge(q.Note)
-	d.recent[0][q.Run] = s
-	return s.note
+	note.Merge(q.Note)
+	b.notes[q.Run] = note
+	return note
 }

@@ -71,7 +71,7 @@ type summary struct {
 }
 
 func (e entry) summary() summary {
-	return summary{e.copy, e.Standing, e.View.Stamp(), 0, Note{}, e.copied}
+	return summary{e.copy, e.Standing, e.View.Stamp(), 0, e.copied}
 }
 
 // chore is one piece of work for the disk.

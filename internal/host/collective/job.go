@@ -192,7 +192,6 @@ func (j *Job) ask(to mesh.Site, q panel.Question) {
 	j.engine.transport.Ask(j.now, to, q)
 }
 
-// sender returns what the ledger sends its messages with.
 // postState lets a slow path thin the job's news, but not so far that a lost message or two would use up the peer's patience.
 func (j *Job) postState(now time.Time, to mesh.Host, typ transport.Type, head, body []byte) {
 	patience := j.cfg.Patience
@@ -202,6 +201,7 @@ func (j *Job) postState(now time.Time, to mesh.Host, typ transport.Type, head, b
 	j.engine.transport.PostState(now, to, typ, head, body, patience/3)
 }
 
+// sender returns what the ledger sends its messages with.
 func (j *Job) sender(post func(time.Time, mesh.Host, transport.Type, []byte, []byte)) func(mesh.Host, []byte) {
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	return func(to mesh.Host, msg []byte) {

@@ -19,6 +19,8 @@ A host that had caught up and asked for a seat keeps a reserve too.
 
 That costs two fields in the notice, and a second's wait so that two sites do not found at once. Where the job was lost, it now waits for some site's hosts, and for the relays that a launch needs.
 
+The first form lost the job at its second revival, by a timer that the first fence had started. It also lost or hung it if two sites began on two sides of a partition; the later site now gives way.
+
 Letting a left-out site propose to the old panel was weighed and dropped. Moves do not wait for it, so it cannot know the panel, and asking every relay still forks with one empty disk and a process that was only paused.
 
 **Under PyTorch** there was no reserve. A rank that is excluded now shares its state before it catches up, unless its failed attempt has changed what cannot be put back. That costs one more packing of the state, and `test_elastic_reserves.py` shows it.

@@ -59,8 +59,10 @@ func (d *delegate) stateSurvives() bool {
 
 // hearsOfRevival reports whether another site is founding the next run, so that a fence is no reason to stop.
 func (d *delegate) hearsOfRevival() bool {
-	return d.hearsOfOrphanage(func(n *notice) bool { return n.word.Run != panel.RunID{} })
+	return d.hearsOfOrphanage((*notice).revives)
 }
+
+func (n *notice) revives() bool { return n.word.Run != panel.RunID{} }
 
 // hearsOfOrphanage reports whether another site has lately found the job orphaned, in a notice that matches.
 func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
@@ -103,6 +105,10 @@ func (d *delegate) isHeir() bool {
 	goesFirst := func(c *contact) bool {
 		return p.hears(c) && c.latest.orphaned && d.isLevel(&c.latest.news) && c.host.Site < p.cfg.Self.Site
 	}
+	rival := func(c *contact) bool { return goesFirst(c) && c.latest.revives() }
+	if f := d.revival.founding; f != nil && f.Word().Stage == 0 && slices.ContainsFunc(p.remotes, rival) { // they began on two sides of a partition
+		d.revival.founding, d.site.word = nil, naming.Word{}
+	}
 	announced := p.now.Sub(firstTime(&d.revival.readyAt, p.now)) >= steadyTime
 	return d.revival.founding != nil || (announced && !d.hearsOfRevival() && !slices.ContainsFunc(p.remotes, goesFirst))
 }
@@ -116,7 +122,9 @@ func (d *delegate) revive(a *assembly) bool {
 		e.cfg.runs++ // or it would take the answers to an earlier founding for its own
 		r.founding = naming.NewFounding(e.cfg.naming(asFounder), next.delegates, func(h mesh.Host) bool {
 			seat, ok := e.record.seatOf(h.Site)
-			return h == e.cfg.Self || (ok && seat.Hosts[0] == h)
+			c := e.post.remote(h)
+			gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
+			return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
 		})
 	}
 	draft := e.cfg.marked(next.draft())

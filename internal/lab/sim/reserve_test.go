@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestReserveSeeds(t *testing.T) { runSomeSeeds(t, *seedCount/30, runLossesInTurn) }
@@ -106,5 +107,20 @@ func TestAnElasticJobIsRevivedAgainAndAgain(t *testing.T) {
 	for range 3 {
 		s.loseInTurn(j, s.hostAt[1][1], s.hostAt[0][0])
 	}
+	s.outlives(j)
+}
+
+func TestTwoSitesThatBeginARevivalApartEndNeitherTheJobNorEachOther(t *testing.T) {
+	s := begin(t, cluster(2, 2, 2))
+	j := s.trainElastic(2, 1000, time.Second)
+	s.kill(s.hostAt[1][1])
+	s.start(s.hostAt[1][1])
+	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(1) })
+	s.kill(s.hostAt[0][0])
+	s.start(s.hostAt[0][0])
+	s.until("both sites have the state", func() bool { return j.tally.Fetches == 4 })
+	s.partition(mesh.SetOf(0), true)
+	s.wait(10 * time.Second)
+	s.partition(mesh.SetOf(0), false)
 	s.outlives(j)
 }

@@ -144,10 +144,10 @@ func (j *elasticJob) lostState(p *past, site mesh.Site) bool {
 }
 
 // witnessFetch notes that all the site's hosts have had the state since this one asked for it. Not so if
-// the site has a seat, or may get one by a decree that is under way: that would be its dead processes'.
+// the site has a seat, or may get one by a decree that is under way: that would be its dead processes'. Nor if this host has been replaced.
 func (j *elasticJob) witnessFetch(t *elasticTrainer) {
 	p := t.past
-	if !t.elastic.Behind() && !p.members().Has(t.site) && (p.proven[t.site] == 0 || p.decided > j.troubles.sites[t.site].lost) {
+	if j.onDuty(t) && !t.elastic.Behind() && !p.members().Has(t.site) && (p.proven[t.site] == 0 || p.decided > j.troubles.sites[t.site].lost) {
 		p.prove(t.site, t.behindAt)
 	}
 }

@@ -308,7 +308,7 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 	// A reason that was true when the first host heard it stays so, though the site has been mended since.
 	switch story := p.step(step); {
 	case f.Cause == commit.Forgotten && j.mayForget(a.trainer, step):
-	case f.Cause == commit.TooFew && !j.onDuty(a.trainer) && a.step.Members().Len() < j.cfg.MinSites: // it has yet to hear of a revival
+	case f.Cause == commit.TooFew && !j.onDuty(a.trainer) && a.changes < p.memberships[len(p.memberships)-1].number: // it has yet to hear of a revival
 	case (f.Cause == 0 || story.cause != f) && !j.abortHasCause(p, step, f):
 		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
 	default:

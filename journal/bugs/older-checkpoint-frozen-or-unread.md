@@ -18,4 +18,6 @@ The first form counted any difference. An independent check found two right star
 
 **Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes two more steps, with 4 KiB for each parameter.
 
+**Also left.** Elements that differ by under a thousandth of their parameter's mean magnitude count as equal, so that one seed passes on unlike processors. Two checkpoints that close pass too, if they are copied in by hand.
+
 **Test.** `start_ranks.py`, `test_an_older_checkpoint_is_known_by_its_likeness`, `test_random_starts_are_not_alike`, and `copies_by_hand_are_compared_with_that_of_rank_0`.

@@ -27,6 +27,8 @@ const (
 	// collectiveWeight is how many bytes of collectives go for each of bulk
 	// streams, when both wait.
 	collectiveWeight = 7
+	// adviceShare is the part of a lane that tables may take, and plans too.
+	adviceShare = 0.04
 )
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
@@ -43,7 +45,7 @@ type Outlet struct {
 	sidings     [wire.Classes]siding
 	asideMemory int
 
-	gossipFree, planFree time.Time // until when those sent have used up their share
+	gossipFree, bulkyFree, planFree time.Time // until when those sent have used up their share
 
 	state     lane.State
 	slots     []mesh.Slot // that the lead has yet to hear of
@@ -147,11 +149,15 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 // affords keeps tables and plans, each of which the next replaces, to a share of
 // a lane. They go ahead of chunks, and would leave a very slow link no room for any.
 func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
-	const share, burst, longest = 0.04, 200 * time.Millisecond, time.Second
+	const burst, longest = 200 * time.Millisecond, time.Second
 	var free *time.Time
+	most := longest
 	switch f.Kind() {
 	case wire.KindGossip:
 		free = &o.gossipFree
+		if gap := o.bulkyGap(f.Body()); gap > 0 {
+			free, most = &o.bulkyFree, gap
+		}
 	case wire.KindPlan:
 		free = &o.planFree
 	default:
@@ -162,7 +168,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 		return false
 	}
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
-	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), longest))
+	*free = now.Add(ahead + min(time.Duration(takes/adviceShare*float64(time.Second)), most))
 	return true
 }
 

@@ -28,7 +28,8 @@ func newMovingBench(t *testing.T, seed uint64) (*bench, *filetree.Mover) {
 	b.target, b.to = world+"/"+filetree.Offered, filetree.Destination
 	b.root = must(os.OpenRoot(b.target))
 	if r.IntN(3) == 0 {
-		linkat = func(int, string, int, string, int) error { return unix.EPERM }
+		refusal := []error{unix.EPERM, unix.EIO}[seed%2] // rclone gives the second
+		linkat = func(int, string, int, string, int) error { return refusal }
 		t.Cleanup(func() { linkat = unix.Linkat })
 	}
 	return b, mover
@@ -138,5 +139,31 @@ func TestALoneFilesNameIsNeverFree(t *testing.T) {
 		must(0, b.commit(func() error { return errorOf(b.root.Lstat("run")) }))
 		b.judge(nil)
 		linkat = func(int, string, int, string, int) error { return unix.EPERM } // as for another user's file
+	}
+}
+
+func TestAReaderMayChangeANewFolderAsSoonAsItAppears(t *testing.T) {
+	b := newBench(t, checkpoint("new", "a", "c"), filetree.Tree{}, true)
+	if err := b.commit(func() error { return ifThere(b.root.Rename("run/c", "run/taken")) }); err != nil {
+		t.Error(err)
+	}
+	b.holds("run/a", "newa")
+}
+
+func TestAnOldFileThatCannotBePutBackIsNotDiscarded(t *testing.T) {
+	b := newBench(t, filetree.Tree{"run": {Mode: 0o600, Data: "new"}}, filetree.Tree{"run": {Mode: 0o600, Data: "old"}}, true)
+	l := must(b.receive(new(Watch)))
+	defer l.Close()
+	l.watch.Fault = func() error {
+		if string(must(b.root.ReadFile("run"))) == "new" {
+			return unix.EIO
+		}
+		return nil
+	}
+	outcome := l.Commit(b.Context())
+	l.watch.Fault = nil
+	l.Discard()
+	if kept := must(fs.Glob(b.root.FS(), ".braid-partial-*/*/replaced-*")); kept == nil || !strings.Contains(fmt.Sprint(outcome), kept[0]) {
+		t.Errorf("it kept %q, and said %v", kept, outcome)
 	}
 }

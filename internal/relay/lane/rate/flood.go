@@ -66,7 +66,7 @@ func (l *Link) watchRoundTrip() {
 	b, t := &l.bloat, l.trunk
 	switch {
 	case t.RTT == 0:
-	case b.usual == 0 || t.RTT < b.usual+bloatTime:
+	case b.usual == 0 || t.RTT < b.usual+bloatTime || t.Behind:
 		b.usual, b.since = t.RTT, 0
 	case b.since == 0:
 		b.since = t.Clock
@@ -97,4 +97,9 @@ func (l *Link) takeLate(clock time.Duration, s mesh.Slot) {
 		l.become(own)
 	}
 	*f = flood{since: clock, latest: clock}
+}
+
+// flooded reports whether news of the link's packets is late. A probe could not be judged, and would only keep the buffer full.
+func (l *Link) flooded() bool {
+	return l.trunk.RTT >= floodTime || l.trunk.Through < mesh.SlotAt(l.trunk.Clock-floodTime)
 }

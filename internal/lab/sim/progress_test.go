@@ -152,3 +152,19 @@ func (s *script) trainAs(cfg collective.JobConfig, size int) *job {
 	}
 	return s.addJob(cfg, training{groups: s.hosts[0], work: work}, math.MaxUint64)
 }
+
+func TestALinkThatPassesOnlySmallPacketsIsLeftWithinSeconds(t *testing.T) {
+	known.Issue(t, "small-packets-keep-a-link-in-use", "the stream has stood still")
+	for seed := range uint64(6) {
+		s := beginFrom(t, seed+1, cluster(3, 3, 1))
+		f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+		for _, p := range s.live(controllerRole) {
+			s.kill(p.machine)
+		}
+		s.wait(5 * time.Second)
+		s.setMTU(0, 1, 400)
+		s.setMTU(1, 0, 400)
+		s.wait(2 * time.Second)
+		s.expect(s.rateOf(f, 10*time.Second) > 0, "the stream has stood still for 10 s beside a sound detour")
+	}
+}

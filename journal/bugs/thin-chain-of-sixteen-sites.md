@@ -26,7 +26,7 @@ The last also took the resends of `TestEveryStreamAdvancesAlongACrowdedChain` fr
 **Wrong guess.** Limiting all tables alike let a neighbour's own row expire on a very slow link.
 
 **Cost.** Nothing changes while a pair has 57 kB/s of each link, unless it runs dozens of jobs. Below that, hellos are further apart: 1 s on a link of 10 kB/s, and 25 s on this chain, where a way that fails silently takes minutes to be left.
-Far rows may be 10 s older for each such link. An elastic job needs a patience longer than the gap between its states, here 5 s.
+Far rows may be 10 s older for each such link. States are 5 s apart here, but never more than a third of their job's patience.
 
 **Open.** Real processes still miss chaos's bound. Seed 1602's cluster, cut straight to a chain, missed it in both of two runs: in one at least its three jobs with a patience of 1 or 2 s, and in the other at least its elastic job and a stream. Its fifty processes shared four overloaded cores, and needed 20 and 30 s with no fault,
 so the part that the links play is not known. But every site tells every other of each job, so on a thin enough chain that news cannot come within a short patience. Sites would have to pass on each other's news, merged, as leads do with rows.

@@ -8,7 +8,7 @@ import (
 
 // States, scouts and hellos repeat by the clock, and the last two the more when a peer is quiet. If together they filled a link,
 // relays would drop them, every peer would seem quiet, and it would stay full. So each has a limit, however long
-// a gap that makes. The limits are parts of path.share, so that they hold for all the pairs of sites on a link together.
+// a gap that makes, unless a job would take it for silence. The limits are parts of path.share, so that they hold for all the pairs of sites on a link together.
 
 const (
 	// mostStateShare is for all the states that go to one site. It leaves room for the rest in the half of a slow lane that control frames have.

@@ -61,7 +61,8 @@ func (t *Transport) tickStates(now time.Time) {
 	t.states = slices.DeleteFunc(t.states, func(s state) bool {
 		free := s.free
 		if !now.Before(free) {
-			free = s.sent.Add(t.shareTime(now, s.peer.host.Site, s.worth))
+			gap := t.shareTime(now, s.peer.host.Site, s.worth)
+			free = s.sent.Add(min(gap, cmp.Or(s.within, gap)))
 		}
 		if now.Before(free) {
 			t.TickBy(free)

@@ -41,6 +41,22 @@ func TestRelaysThatOnlyTheirOwnSiteReachesStopNothing(t *testing.T) {
 	}
 }
 
+func TestASoleMemberAsksItsVouchersThroughTheSiteThatReturns(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		s.setRelays(4)
+		cfg := elasticAt("ab", 1)
+		pupils := s.trainAll(cfg)
+		s.seclude(1, 1, 2, 3)
+		s.stopRelays(0, 1, 2, 3)
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			s.crash(pupils[1])
+			pupils[1] = s.train(1, 0, cfg)
+			s.keepCommitting(pupils...)
+		}
+	})
+}
+
 // replaceRelay gives a site a second relay and stops its first. Some hosts do not get the new file.
 func (s *stage) replaceRelay(site mesh.Site, behind ...*pupil) {
 	plug, ids, revision := s.unplugAll(behind...), s.relayIDs(), s.revision

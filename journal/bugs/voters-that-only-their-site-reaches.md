@@ -16,7 +16,11 @@ In 3 and 4 the asker left out the voters that its file lacked, which was the ear
 Hosts tell each other their files' revisions, so a voter from a newer file is taken, and the view gets that revision. No host then mistakes it for one that was removed.
 A move kept the revision from when its view was entered, which had that very flaw.
 
-**Cost.** While a far relay is dead, each question for it, but no check, is sent twice. A commit message has one more byte.
+**Cost.** While a far relay is dead, each question for it is sent twice. A commit message has one more byte.
+
+**Tried.** Referring no checks, to save traffic. Vouchers and notes are asked by checks, and an independent check hung a job on those.
+
+**Left.** A job with no host at a site has nobody there to refer to. If it needs that site's relays as vouchers or registrars, it waits as for silent ones, and names them.
 
 **Not taken.** Letting a move settle for one voter at each site. The next change of hosts would hang on the rest.
 

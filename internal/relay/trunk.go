@@ -50,20 +50,25 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	if lanes.working == 0 {
 		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, 0
 	}
+	// Lanes that the kernel paces are taken to carry as much as the others.
+	payload := lanes.payload * float64(lanes.active) / float64(max(lanes.paced, 1))
 	if r.lead.links[to] == nil {
-		r.lead.links[to] = rate.NewLink(last, &r.lead.budget)
+		known := last
+		if lanes.paced > 0 {
+			known = rate.Gross(last, payload)
+		}
+		r.lead.links[to] = rate.NewLink(known, &r.lead.budget)
 	}
 	control := r.lead.links[to]
 	if r.lead.work == 0 && !r.site.busy {
 		control.Muster(lanes.working)
 	}
 	state := rate.Trunk{Policy: r.outlets[to].policy(), Clock: r.site.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(r.cfg.Relays)) * r.cfg.LaneRate,
-		Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
+		Behind: r.lateness.behind(), Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
-		// Lanes that the kernel paces are taken to carry as much as the others.
-		link = control.Describe(lanes.payload * float64(lanes.active) / float64(lanes.paced))
+		link = control.Describe(payload)
 	} else {
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
 		link = control.Describe(1)

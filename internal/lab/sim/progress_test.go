@@ -2,9 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -91,4 +95,60 @@ func TestProbesDoNotRefillACollapsedLinksBuffer(t *testing.T) {
 	before := probed()
 	s.until("it drains", func() bool { return s.links[0][1].backlog(s.now) < 5*time.Second })
 	s.expect(probed() == before, "probes added %d bytes to it", probed()-before)
+}
+
+// starvedHub runs three jobs on a star whose hub has one relay, and gives that rivals for its processor.
+func starvedHub(t *testing.T, seed uint64, rivals int) {
+	cfg := only(cluster(5, 2, 2), func(a, b int) bool { return a == 0 || b == 0 })
+	cfg.relays[0] = 1
+	s := beginFrom(t, seed, cfg)
+	var jobs []*job
+	for i := range 3 {
+		jobs = append(jobs, s.trainAs(collective.JobConfig{Name: fmt.Sprint("j", i)}, 128<<10))
+	}
+	s.commits(jobs[0], 1)
+	hub := s.relayAt[0][0]
+	hub.speed, hub.ill.rivals = 500e6, rivals
+	for _, j := range jobs {
+		s.commits(j, 1)
+	}
+}
+
+func TestJobsAdvanceBehindAnOnlyRelayThatIsShortOfProcessor(t *testing.T) {
+	heavy(t)
+	for _, rivals := range []int{19, 59, 79} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(rivals, " rivals, seed ", seed+1), func(t *testing.T) {
+				t.Parallel()
+				starvedHub(t, seed+1, rivals)
+			})
+		}
+	}
+}
+
+func TestJobsAdvanceBehindARelayThatControlFramesAloneOverload(t *testing.T) {
+	known.Issue(t, "stalls-on-starved-processors", "never came about that more steps commit|aborted .* for no reason")
+	for seed := range uint64(4) {
+		starvedHub(t, seed+1, 199)
+	}
+}
+
+func TestAnImpatientJobCommitsAlongAThinChainOfSixteenSites(t *testing.T) {
+	known.Issue(t, "thin-chain-of-sixteen-sites", "never came about that more steps commit|aborted .* for no reason")
+	s := begin(t, chain(cluster(16, 1, 1), 2e6))
+	j := s.trainAs(collective.JobConfig{Name: "hasty", Patience: 2 * time.Second}, 64<<10)
+	s.commits(j, 1)
+	for a := range 15 {
+		s.links[a][a+1].linkSpec, s.links[a+1][a].linkSpec = slowLink(30e3), slowLink(30e3)
+	}
+	s.commits(j, 1)
+}
+
+// trainAs is train, for a job with a name and patience of its own.
+func (s *script) trainAs(cfg collective.JobConfig, size int) *job {
+	cfg.Hosts, cfg.Schedule = s.everyHost(), collective.Trees
+	work := func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: size}}
+	}
+	return s.addJob(cfg, training{groups: s.hosts[0], work: work}, math.MaxUint64)
 }

@@ -13,6 +13,7 @@ import (
 // lateReceiver is two sites in a step. The first has begun gathers of more than the second has room for.
 type lateReceiver struct {
 	*overlay
+	jobs  []*collective.Job
 	steps []*collective.Step
 	part  int
 }
@@ -22,7 +23,7 @@ const earlySize = 8 << 20
 func newLateReceiver(t *testing.T, operations int) *lateReceiver {
 	l := &lateReceiver{overlay: newOverlay(t, 2), part: earlySize / operations}
 	l.sites[1].Collectives.LimitMemory(1 << 20)
-	_, l.steps = l.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
+	l.jobs, l.steps = l.beginJob(collective.JobConfig{Schedule: collective.Ring, Codec: codec.Raw, Patience: time.Hour})
 	for range operations {
 		l.gather(0)
 	}
@@ -77,6 +78,7 @@ func TestNoChunkWaitsForAnOperationThatWillNeverBegin(t *testing.T) {
 	for name, end := range map[string]func(*lateReceiver){
 		"sealed":    func(l *lateReceiver) { l.steps[1].Seal(l.now) },
 		"aborted":   func(l *lateReceiver) { l.steps[1].Abort(l.now, "no") },
+		"closed":    func(l *lateReceiver) { l.jobs[1].Leave(l.now); l.jobs[1].Close() },
 		"restarted": func(l *lateReceiver) { l.sites[1] = l.start(1, 2, 2) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -48,6 +49,17 @@ func TestACommitThatNoVoterCanNoteGoesIntoTheNextView(t *testing.T) {
 	w.each(w.vote)
 	w.pass(wan)
 	w.start(w.at(1, 1))
+	w.eachRelay(w.relays.start)
+	w.await("the commit", 2*patience, func(n *node) bool { return n == w.at(1, 1) || n.Commits() == 1 })
+}
+
+func TestACommitThatNoVoterCanNoteIsToldThoughAHostStaysDead(t *testing.T) {
+	known.Issue(t, "unnoted-commit-waits-for-a-dead-host", "for the commit")
+	w := joined(t, 2, 2)
+	w.openAll()
+	w.each(w.vote)
+	w.pass(wan)
+	w.kill(w.at(1, 1))
 	w.eachRelay(w.relays.start)
 	w.await("the commit", 2*patience, func(n *node) bool { return n == w.at(1, 1) || n.Commits() == 1 })
 }

@@ -176,22 +176,23 @@ func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
 // stateIsGone reports whether some group's state is neither at a member nor at a site that was in the last commit.
 func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 	const dealt = 6 // groups, after which those of sites with up to three hosts come round together
-	keepers := members
+	keepers, lastBegun := members, never
 	if len(p.commits) > 0 {
-		keepers |= p.commits[len(p.commits)-1].members
+		last := p.commits[len(p.commits)-1]
+		keepers, lastBegun = keepers|last.members, p.step(last.step).begun
 	}
 	orphaned := !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, 0) })
 	inDoubt := func(site mesh.Site, group int) bool { // and so keeps no reserve
 		a := j.trainers[j.posts[site][group%len(j.posts[site])]].attempt
 		return orphaned && members.Has(site) && members.Len() >= j.cfg.MinSites && a != nil && a.step.Sealed()
 	}
-	untold := func(site mesh.Site) bool { // the last members gave up before they could hear that its state had come
-		t := j.trainers[j.posts[site][0]]
-		return !members.Has(site) && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
+	untold := func(site mesh.Site, group int) bool { // it has no reserve, and the last members gave up before they could hear that its state had come
+		t, lost := j.trainers[j.posts[site][0]], j.troubles.places[[2]int{int(site), group % len(j.posts[site])}]
+		return !members.Has(site) && lost >= lastBegun && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
 	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {
-			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site)
+			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site, group)
 		}) {
 			return true
 		}

@@ -49,11 +49,11 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
   It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every disk and every relay's memory that had their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) is lost.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job. No independent reader has checked this one.
+- **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A relay that denies what it has stored can give a run two histories.** A job on one site hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died: the job must go on.
-  In run 2 they are cut off, founders have fenced them all, and it lies. So it is with a panel of three, of which one is silent and one denies an acceptance. No signature can show that nothing was signed. [Wider forms](bugs/relay-hides-a-run.md) are a known issue. This has had no independent reader.
+  In run 2 they are cut off, founders have fenced them all, and it lies. So it is with a panel of three, of which one is silent and one denies an acceptance. No signature can show that nothing was signed. [Wider forms](bugs/relay-hides-a-run.md) are a known issue.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 These follow from [keeping views and names at the relays](names.md).
@@ -62,8 +62,9 @@ These follow from [keeping views and names at the relays](names.md).
   Run 3: both relays 0 and the old B are paused, and run 1 is played. Then all of that dies, they wake, and B sees run 2. Either one of the first two must stop, or the third has two pasts. Both wait, and name the relays.
 - **A job is lost if more than half of its panel's disks are wiped while a host is down.** They may have accepted a successor, whose processes committed and died. Nothing that is left differs.
 - **A launch waits while all but one of the last run's sites have silent relays, and none of that run's processes is known to have ended.** So after a loss of power, one dead relay stops the relaunch of a job on two sites, or on one.
-  Sites A and B have two relays each, and B0 is silent. Run 1: it is dead, and so are the old processes. Run 2: all those are paused. Founders see the same in both; say that they go on. In run 2, A1 and B1 then die, A0 loses its disk, and the rest wake.
-  They see what they would in run 3, which has no launch. There each site has a live relay and every host is up, so the job must go on. It then does in run 2, with one bad disk. Nothing that founders write helps, since no disk that they reached is left. On one site it takes no bad disk.
+  Sites A and B have two relays each, and B0 is silent. Run 1: it is dead, and so are the old processes. Run 2: it is paused, and they are cut off. Founders see the same in both; say that they go on. In run 2 they then die with A1 and B1, A0 loses its disk, and the rest come back.
+  The old processes see what they would in run 3, which has no launch, and in which only relays have failed. There each site has a live relay, so by promise 3 the job must go on. It then does in run 2, with one bad disk. Nothing that founders write helps, since no disk that they reached is left. On one site it takes no bad disk.
+  So either this launch waits, or the job of run 3 does. [The launch was chosen](lone-disk.md#who-waits), since it has no state to lose.
 - **A job waits while it needs two relays whose disks have hung since they started.** In one run their files have its fence, and in another not. To go on would be to believe two bad disks, and to give up would lose a job whose files are whole.
 - **Founders wait for a site that their relays' disks have never reached.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, and the founders' sites have been wiped behind a partition. Taking the site out of the cluster file says which it is.
 - **A founder waits for a silent host that had a seat, unless a relay saw it end or a spare is named for it.** In one run it is dead. In another it is paused, and has the only copy of committed steps, which a new run would give up for good. `Join` names it.
@@ -81,8 +82,8 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The sec
 - **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
 - **[An older checkpoint is not found before DDP's broadcast](start-of-ddp.md) where the ranks hold just what a right script would have given them.** The sites then train one model, from the weights of rank 0, as on Gloo.
-  *Each site has its own seed, and copies by hand values that a reader which Braid does not follow gave, or that the script computed; and they are unrelated to those of rank 0, or under about thirty of them differ by a thousandth of their mean magnitude.* In one run they are each site's random start, and in the other its checkpoint.
-  To refuse both would refuse every script that seeds each site.
+  *Each site has its own seed, and copies by hand values that a reader which Braid does not follow gave, or that the script computed; and they are unrelated to those of rank 0.* In one run they are each site's random start, and in the other its checkpoint.
+  To refuse both would refuse every script that seeds each site. Checkpoints that are very close pass too, but look like no random start, and are [a known issue](bugs/older-checkpoint-frozen-or-unread.md).
 - **Two right starts are refused, since each is just like a wrong one.** *All ranks load one file, and rank 0 alone loads another over it:* the second is the run's checkpoint in one run, and an older one in the other.
   *Each site gives `load_state_dict()` values of its own, made from a list or an array:* [they were drawn in one run, and read in the other](bugs/computed-starts-are-refused.md). The error gives the two lines that allow either.
 

@@ -126,6 +126,21 @@ def test_an_older_checkpoint_is_found_whatever_copies_it(lab, tmp_path):
     assert failed(ends, "DivergedError", "bias")
 
 
+def one_small_step_apart():
+    """Each weight of the newer checkpoint has moved by a fine-tuning's rate, which is hundreds of times its rounding."""
+    model = network(1 + dist.get_rank())
+    resume(model, json.dumps([(weight.t() + 2e-5 * dist.get_rank()).tolist() for weight in network(0).parameters()]))
+    torch.manual_seed(1 + dist.get_rank())
+    wrap(model, "ddp")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: older-checkpoint-frozen-or-unread")
+def test_an_older_checkpoint_is_found_though_it_is_close(lab, tmp_path):
+    if (ends := run(lab, tmp_path, one_small_step_apart)) == [None, None]:
+        pytest.fail("it has passed for rounding")
+    assert failed(ends, "DivergedError", "init_sync=False")
+
+
 def computed_at_each_site():
     model = network(dist.get_rank())
     model[2].load_state_dict({"bias": torch.randn(4)}, strict=False)

@@ -178,3 +178,44 @@ These remain looser than the promises.
 | A wait for relays is judged by any panel that the job can have had | Not done. The job must name those relays, and go on once they are mended |
 | The simulator does not check which site a *late* or *silent* abort names | Chaos and the commit protocol's own tests do |
 | Chaos takes a site for late after half of its grace | Real processes need the rest for news to travel. The simulator allows 350 ms, and the audit one second of four |
+
+## When relays came to note commits, and elastic jobs to be revived
+
+An independent reader went through every "Fault tests" commit from `d68614d3` to `ce302202`, and what other commits and merges there changed in a test or judge.
+It also read `625f1a62`, `a3e5aec2`, `a5537309`, `de9757e9`, `5a678ea0`, `d2b6cadc`, `de0b1970`, `20e1c857` and `d68614d3`, which are as strict or stricter.
+
+| What was eased | Now |
+| --- | --- |
+| `30f52f53` dropped the case of a host that stays dead while a commit lacks its note | **It hid [a new bug](bugs/unnoted-commit-waits-for-a-dead-host.md).** The case passes on `d68614d3`. It is back, and expected to fail |
+| `142d5a5c` dropped the case of a closed job's deferred chunks | **Restored.** It fails as it was, but lacked the `Leave` that the public `Close` does first |
+| `11044e59` and `03ab5835` excused a loss just after a site's fetch, even if its host had kept the state | **Tightened** to a host that has lost its state, and so has no reserve |
+
+These are looser, with ground.
+
+| What | Why |
+| --- | --- |
+| A host that has voted keeps no reserve (`f8f4d350`) | Promise 5 says so, and it is a known issue. Any such loss used to be excused |
+| A replaced process that has missed a change of members may say that it has too few sites (`03ab5835`, `e7712dff`) | It commits nothing, as promised. Revival seed 6 needs the excuse. It covers any change, and not only a revival |
+| The operator mends relays for an earlier `Join`'s claim (`c8b71a66`); a replaced host's fetch proves nothing of its spare (`e7712dff`) | The judge was wrong, by argument. Each change came after a seed failed |
+| New relays meet the old before a launch (`f6fb8872`); a site is lost just after the start (`b22dc964`) | Both old cases now wait, since going on could fork a run or drop a checkpoint. The changelog says so |
+| A test of the grace skips the founders' check (`22d0c787`); a pass that is cut short has a model (`0280d7e0`, `1689f54d`) | They follow breaks that the changelog lists |
+| On lossy links only the slow host's duplicates and resends count (`03a36df7`) | The test was wrong. The old count is kept on links that lose nothing |
+| A forwarder's idle connection is answered before the stop (`5d68c9ad`) | The test raced. One that is unanswered waits for the next forwarder |
+| Four relays over a very slow TCP link may pass or fail (`14d734aa`) | That was an expected failure. Two relays must now pass |
+| Timed packages get 20 minutes, not 10 (`ef7ab862`) | No test's own limit changed |
+
+The other "Fault tests" commits are as strict, or stricter.
+
+### The promises
+
+| Weaker than on `d68614d3` | Why |
+| --- | --- |
+| A job or a launch may wait for relays that new ones have never reached | It is the cost of [adding any number](bugs/added-relays-fork-a-run.md), which could fork a run |
+| DDP's buckets count as no input; a job on one site is lost if the cluster has no second relay and no vouchers; "elastic jobs are not ready for use yet" | Only the wording: other passages said so already. No judge rests on the last |
+
+Two waits are in no promise: the new bug above, and that for [two relays that start on hung disks](limits.md#beyond-any-fix).
+
+### The limits
+
+Of the new entries in [limits.md](limits.md#beyond-any-fix), one clause failed: [very close checkpoints](bugs/older-checkpoint-frozen-or-unread.md) look like no random start. It now has an expected failure.
+The proof for [a relaunch after a loss of power](bugs/relaunch-after-a-power-loss-waits.md) paused the old hosts, and promise 3 lets such a job wait. It holds with hosts that are cut off, as its test has them.

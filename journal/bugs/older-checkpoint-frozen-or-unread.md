@@ -14,10 +14,11 @@ A Python kernel for `aten::lift_fresh` sees every tensor that is made from a lis
 Refusing a parameter that is equal in most elements, and not in all, would pass the test below. It would also refuse a pretrained embedding that gets one new random row, which is common.
 The first form counted any difference. An independent check found two right starts that it refused: one seed on two kinds of processor, and `resize_token_embeddings()`. Differences below a thousandth of a parameter's mean magnitude now do not count.
 
-**Open.** Under a seed for each site, such a copy is still [the same to Braid as a random start](../limits.md#beyond-any-fix) if it is of another run, or rank 0 has none, or under about thirty elements differ by that much, or most of what differs is random. `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail.
+**Open.** Under a seed for each site, such a copy is still [the same to Braid as a random start](../limits.md#beyond-any-fix) if it is of another run, or rank 0 has none, or it is of under about thirty elements, or most of what differs is random. `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail.
 
 **Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes two more steps, with 4 KiB for each parameter.
 
 **Also left.** Elements that differ by under a thousandth of their parameter's mean magnitude count as equal, so that one seed passes on unlike processors. Two checkpoints that close pass too, if they are copied in by hand.
+That is not shown to be beyond a fix: a step at a rate of 2e-5 moves a weight hundreds of times further than rounding does. `test_an_older_checkpoint_is_found_though_it_is_close` is expected to fail.
 
 **Test.** `start_ranks.py`, `test_an_older_checkpoint_is_known_by_its_likeness`, `test_random_starts_are_not_alike`, and `copies_by_hand_are_compared_with_that_of_rank_0`.

@@ -17,11 +17,12 @@ const maxArrivals, maxArrivedFiles = 4096, 4_000_000
 type arrival struct {
 	id        uint64
 	files     []uint64 // hashes of their resolved paths, sorted
+	forgotten bool     // it began before the receiver's memory does, so its place in the order is unknown
 	overtaken atomic.Bool
 }
 
 func newArrival(i invitation, destination string) *arrival {
-	a := &arrival{id: i.ID}
+	a := &arrival{id: i.ID, forgotten: i.Files.Found != 0}
 	for _, e := range i.Files.Entries {
 		if !e.Mode.IsDir() {
 			a.files = append(a.files, xxh3.HashString(path.Join(destination, e.Path)))

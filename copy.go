@@ -182,7 +182,7 @@ func (c *copying) try(ctx context.Context, host Addr, next *invitation, progress
 		case r.StalledMS > c.patience.Milliseconds():
 			return fmt.Errorf("its disk has not answered for %v, or it can open no more files: %w", c.patience, os.ErrDeadlineExceeded)
 		case r.Holder != 0:
-			next.Files.Holder = r.Holder
+			next.Files.Holder, next.Files.Found = r.Holder, r.Found
 			continue
 		case r.Resumed:
 			c.endpoint.driver.Do(func(time.Time) { c.object.Skim() })

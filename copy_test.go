@@ -220,6 +220,78 @@ func TestADisplacedSenderDoesNotReplaceTheLaterCopy(t *testing.T) {
 	}
 }
 
+func TestADisplacedSenderDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
+	for _, names := range [][2]string{{"run/f", "run/f"}, {"run/f", "run"}, {"run", "run/f"}, {"run", "run/other"}} {
+		perform(t, 3, 1, func(s *stage) {
+			a, b, in, stale, later := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), string(noise(1, 4e6)), string(noise(2, 4e6))
+			receiver := s.offering(2, in)
+			outcome, second := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": later, "run/other": "later"}))
+			err := a.Copy(s.Context(), midway(s.folderOf(files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
+				s.split(0)
+				go func() {
+					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), CopyOptions{})
+					receiver.kill()
+					time.Sleep(time.Second)
+					s.offering(2, in)
+					s.split()
+				}()
+			}), names[0], targets("in/"+names[0], "c"), CopyOptions{})
+			s.succeeds(<-outcome)
+			if names[1] == "run/other" { // they have no file in common
+				s.succeeds(err)
+				return
+			}
+			s.failsWith(err, "has written to "+names[0])
+			if text, _ := os.ReadFile(in + "/run/f"); string(text) != later {
+				s.Errorf("%q: the later file was replaced", names)
+			}
+			if left, _ := filepath.Glob(filepath.Dir(in+"/"+names[0]) + "/.braid-*"); left != nil {
+				s.Errorf("%q: %q is left", names, left)
+			}
+		})
+	}
+}
+
+func TestAReceiverThatDiesAmidOrAfterItsRenamesOnlyDelaysACopy(t *testing.T) {
+	defer func() { diskFault = nil }()
+	for _, c := range []struct {
+		name, renamed string
+		finished      bool
+	}{{"run/a", "run/a", true}, {"run", "run/a", false}, {"run", "run/b", false}, {"run", "run/b", true}} {
+		perform(t, 2, 1, func(s *stage) {
+			sent := files{"run/a": "new", "run/b": "new"}
+			source, in := s.folderOf(sent), s.folderOf(files{"run/a": "old", "run/b": "old"})
+			var died, restarted atomic.Bool
+			diskFault = func() error {
+				text, _ := os.ReadFile(in + "/" + c.renamed)
+				records, _ := filepath.Glob(in + "/.braid-merging-*/*/record")
+				if restarted.Load() || (!died.Load() && (string(text) != "new" || (c.finished && records != nil))) {
+					return nil
+				}
+				if !died.Swap(true) {
+					s.split(1)
+				}
+				return errors.New("the receiver is dead")
+			}
+			a, receiver, outcome := s.bootForObjects(0), s.offering(1, in), make(chan error, 1)
+			go func() {
+				outcome <- a.Copy(s.Context(), os.DirFS(source), c.name, targets("in/"+c.name, "b"), CopyOptions{})
+			}()
+			s.until("the rename", died.Load)
+			receiver.kill()
+			time.Sleep(20 * time.Second) // its tries at an undo fail meanwhile
+			restarted.Store(true)
+			s.offering(1, in)
+			s.split()
+			s.succeeds(<-outcome)
+			if c.name != "run" {
+				sent["run/b"] = "old"
+			}
+			s.holds(in, sent)
+		})
+	}
+}
+
 func TestACopyDoesNotFollowALinkThatMovedWhileItsReceiverRestarted(t *testing.T) {
 	for _, next := range []string{"8", "empty"} {
 		perform(t, 2, 1, func(s *stage) {

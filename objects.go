@@ -59,6 +59,7 @@ type report struct {
 	Held      int64  `json:"held"`
 	Resumed   bool   `json:"resumed,omitempty"`
 	Holder    uint64 `json:"holder,omitempty"`     // see parcel.Manifest
+	Found     uint64 `json:"found,omitempty"`      // likewise; it comes with Holder
 	StalledMS int64  `json:"stalled_ms,omitempty"` // how long its disk has hung
 	Ready     bool   `json:"ready,omitempty"`      // to give the copy its name
 	Done      bool   `json:"done,omitempty"`

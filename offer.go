@@ -131,10 +131,11 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		return err
 	}
 	defer landing.Close()
-	t.say(report{Holder: landing.Holder})
+	t.say(report{Holder: landing.Holder, Found: landing.Found})
 	own := newArrival(i, destination)
 	e.driver.Do(func(time.Time) { e.objects.landing[t], own = destination, e.objects.arrive(own) })
 	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
+	landing.Forgotten = own.forgotten
 	landing.Guard = func(commit func() error) error { return e.commitInOrder(own, within, commit) }
 	if err := own.check(within); err != nil {
 		landing.Discard()

@@ -6,14 +6,20 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+
+	"github.com/zeebo/xxh3"
 )
 
-// checkFit says why the place cannot take the copy. It follows no link.
-func (l *Landing) checkFit() error {
+// noFiles is what checkFit finds if no file has any of the copy's names. It is not 0, which stands for a first try.
+const noFiles uint64 = 1
+
+// checkFit says why the place cannot take the copy, or returns a hash of the identities of the files that it would replace. It follows no link.
+func (l *Landing) checkFit() (uint64, error) {
 	home, err := l.statFolder(".")
 	if err != nil {
-		return err
+		return 0, err
 	}
+	found := noFiles
 	exists := map[string]bool{} // the copy's folders that are there already
 	for i, e := range l.Entries {
 		if i > 0 && !exists[path.Dir(e.Path)] {
@@ -23,26 +29,45 @@ func (l *Landing) checkFit() error {
 		info, err := l.look(name)
 		switch {
 		case err != nil:
-			return l.blame(i, err)
+			return 0, l.blame(i, err)
 		case info != nil && !e.Mode.IsDir() && (info.IsDir() || l.isLinkToFolder(info, shown)):
-			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
-		case info == nil || !e.Mode.IsDir():
+			return 0, fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
+		case info == nil:
+			continue
+		case !e.Mode.IsDir():
+			found += xxh3.HashStringSeed(e.Path, identity(info))
 			continue
 		case info.Mode().Type() == fs.ModeSymlink:
-			return fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
+			return 0, fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
 		case !info.IsDir():
-			return fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
+			return 0, fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
 		}
 		folder, err := l.statFolder(name)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if folder.Mnt_id != home.Mnt_id || folder.Dev_major != home.Dev_major || folder.Dev_minor != home.Dev_minor {
-			return fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
+			return 0, fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
 		}
 		exists[e.Path] = true
 	}
-	return nil
+	return found, nil
+}
+
+// checkNoneLost fails if a forgotten copy would replace files other than those that it found at first.
+// They may hold the copy's own bytes, since a receiver can die between its commit and its answer.
+func (l *Landing) checkNoneLost(ctx context.Context, found uint64) error {
+	if !l.Forgotten || found == l.Found || found == noFiles {
+		return nil
+	}
+	err := l.checkWhole(l.name)
+	if err == nil {
+		err = l.verify(ctx, l.name, l.digest)
+	}
+	if err == nil || IsShortage(err) {
+		return err
+	}
+	return fmt.Errorf("another copy or program has written to %s since this one began, and the receiver no longer knows which came first", l.to)
 }
 
 func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
@@ -77,7 +102,11 @@ func (l *Landing) place(ctx context.Context) error {
 	if err := cmp.Or(l.verifyAgain(ctx), l.checkLock()); err != nil {
 		return err
 	}
-	if err := l.checkFit(); err != nil {
+	found, err := l.checkFit()
+	if err != nil {
+		return err
+	}
+	if err := l.checkNoneLost(ctx, found); err != nil {
 		return err
 	}
 	m := l.newMerge()
@@ -88,7 +117,7 @@ func (l *Landing) place(ctx context.Context) error {
 	if err := m.checkWay(); err != nil {
 		return err
 	}
-	err := errNeedsMerge
+	err = errNeedsMerge
 	switch {
 	case len(m.renames) == 0:
 		err = cmp.Or(m.syncWay(), m.checkWay())

@@ -39,6 +39,8 @@ const (
 type Landing struct {
 	// Guard is given the work of Commit, and may refuse it. Meanwhile this process commits nothing else within or around the destination.
 	Guard func(commit func() error) error
+	// Forgotten says that Guard does not know which copies have succeeded since this one began. Commit then goes by Found.
+	Forgotten bool
 
 	layout
 	*claim
@@ -67,7 +69,9 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
 	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
-	err = cmp.Or(l.checkHolder(alike), l.checkFit())
+	found, unfit := l.checkFit()
+	l.Found = cmp.Or(l.Found, found)
+	err = cmp.Or(l.checkHolder(alike), unfit)
 	if err == nil {
 		err = l.prepare(ctx, alike)
 	}

@@ -27,6 +27,8 @@ type Manifest struct {
 	Place   uint64  `json:"place,omitempty"` // tells the source from links to it, on a file system that both ends share
 	// Holder is the identity of the folder that holds the destination. A sender gives back the last that it has heard of, when it tries again.
 	Holder uint64 `json:"holder,omitempty"`
+	// Found is a hash of the identities of the files that had the copy's names when it began. A sender gives that back too.
+	Found uint64 `json:"found,omitempty"`
 }
 
 // Entry is a file or a folder.

@@ -525,31 +525,29 @@ func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T
 }
 
 func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
-	restartMostFirstHosts(t, func(*stage, mesh.Site) {})
+	perform(t, 3, 1, func(s *stage) { s.restartMostFirstHosts(JobConfig{}, func(mesh.Site) {}) })
 }
 
 func TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites(t *testing.T) {
 	known.Issue(t, "most-first-hosts-restart", "job is lost")
-	restartMostFirstHosts(t, func(s *stage, site mesh.Site) { s.stopRelays(site)() })
+	perform(t, 3, 1, func(s *stage) { s.restartMostFirstHosts(JobConfig{}, func(site mesh.Site) { s.stopRelays(site)() }) })
 }
 
-func restartMostFirstHosts(t *testing.T, also func(*stage, mesh.Site)) {
-	perform(t, 3, 1, func(s *stage) {
-		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
-		steps := s.beginAll(jobs, groups)
-		steps[2].Seal()
-		time.Sleep(time.Second)
-		s.split(2)
-		for site := range mesh.Site(2) {
-			s.actors[site].kill()
-			also(s, site)
-			s.train(site, 0, JobConfig{})
-		}
-		s.split()
-		if _, aborted := errors.AsType[*AbortedError](steps[2].Resolve(s.within(time.Minute))); !aborted {
-			s.Error(jobs[2].Err())
-		}
-	})
+func (s *stage) restartMostFirstHosts(cfg JobConfig, also func(mesh.Site)) {
+	jobs, groups := s.joinAll(cfg, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+	steps := s.beginAll(jobs, groups)
+	steps[2].Seal()
+	time.Sleep(time.Second)
+	s.split(2)
+	for site := range mesh.Site(2) {
+		s.actors[site].kill()
+		also(site)
+		s.train(site, 0, cfg)
+	}
+	s.split()
+	if _, aborted := errors.AsType[*AbortedError](steps[2].Resolve(s.within(time.Minute))); !aborted {
+		s.Error(jobs[2].Err())
+	}
 }
 
 // beginAll has each host begin a step, with a barrier.

@@ -105,3 +105,10 @@ func TestARelaunchNeedsNoNewerFileThatListsTheSameRelays(t *testing.T) {
 		})
 	}
 }
+
+func TestASurvivorReadsTheNotesOfRelaysThatOnlyTheirOwnSiteReaches(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		s.restartMostFirstHosts(elasticAt("abc", 2), func(site mesh.Site) { s.seclude(site, 1) })
+	})
+}

@@ -53,7 +53,7 @@ func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
 	if t.replaced || int(to) >= len(t.cfg.Hosts) || len(t.RelaysOf(to)) == 0 {
 		return
 	}
-	if to != t.cfg.Self.Site && q.Verb != panel.Check {
+	if to != t.cfg.Self.Site {
 		t.refer(now, to, q)
 	}
 	route := t.Access.PathTo(to)

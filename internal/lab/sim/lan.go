@@ -59,7 +59,7 @@ func (*pipe) Protocol() wire.Protocol { return wire.Newest }
 
 // Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
-	w := p.from.world
+	w, class := p.from.world, f.Class() // before any tampering
 	if p.closed || p.bytes >= portLimit {
 		return false
 	}
@@ -72,7 +72,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 		p.transmit(f, 0)
 		return true
 	}
-	p.waiting[f.Class()].Push(waitingFrame{f, w.now})
+	p.waiting[class].Push(waitingFrame{f, w.now})
 	if !p.pumping {
 		p.pump()
 	}

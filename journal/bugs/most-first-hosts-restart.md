@@ -10,7 +10,7 @@
 One note of the commit settles the step as committed. None, in the lives that the panel lists, shows that nobody was told and that nobody can be, so the step is abandoned. Either goes through the panel's decree.
 
 **Cost.** One more round trip to the site's relays in each commit, with no disk. A field in the question, the answer and the view. If every voter restarts between the votes and the commit while a host is down,
-a fixed job's hosts stay in doubt until that host is back.
+a fixed job's commit [waits for its `Patience`](unnoted-commit-waits-for-a-dead-host.md).
 
 **Tried.** Syncing the note, on paper: one old disk would then say that a committed step had not, and a full disk must not stop steps. Having each first host leave an empty note as a view begins, to tell it from one of the last release:
 four of some thousands of drawn runs lost the job, since that host died first. The view now says which release its first hosts have.

@@ -1,4 +1,4 @@
-# A commit that no relay can note waits for a dead host (open)
+# A commit that no relay could note waited for a dead host
 
 **Found by** an independent reading of changed tests. `30f52f53` took this case out of one.
 
@@ -8,6 +8,9 @@ They are still in doubt after 400 s. On `d68614d3` they commit. This was seen in
 **Cause.** A commit is told only once [a voter has noted it](most-first-hosts-restart.md), in the life that the panel lists. The panel does not move while a host is down, and only a host's restart brings a new view.
 
 **Tried.** A new view for a host that is only silent. That lost a job whose hosts all lived, if the relays' disks were empty too (`TestACommitThatWaitsForItsNoteLosesNoJobWhoseHostsLive`).
-Asking first whether the disks are whole has not been tried.
 
-**Test.** `TestACommitThatNoVoterCanNoteIsToldThoughAHostStaysDead`, which is expected to fail.
+**Fix.** A silent host brings a new view after all, and hosts seal for it only once a quorum has promised. Empty disks lose the job only if a host has restarted or they have sealed: until then the panel may yet move.
+
+**Cost.** Such a commit is told only after the job's `Patience`, and the next step aborts.
+
+**Test.** `TestACommitThatNoVoterCanNoteIsToldThoughAHostStaysDead`.

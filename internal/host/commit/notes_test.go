@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -54,7 +53,6 @@ func TestACommitThatNoVoterCanNoteGoesIntoTheNextView(t *testing.T) {
 }
 
 func TestACommitThatNoVoterCanNoteIsToldThoughAHostStaysDead(t *testing.T) {
-	known.Issue(t, "unnoted-commit-waits-for-a-dead-host", "for the commit")
 	w := joined(t, 2, 2)
 	w.openAll()
 	w.each(w.vote)

@@ -37,7 +37,8 @@ func (r *reformer) reform(past *memory) bool {
 	if (m.hasJoined && v.sealed) || past.sealed {
 		v.propose(m.now, func() (panel.View, bool) { return r.successor(past) })
 	}
-	if v.proposer.Wiped() {
+	mayMove := m.inView() && !v.sealed && m.round.brokenAt.IsZero() && m.round.complaint().Cause != Restarted // once a silent host is heard again
+	if v.proposer.Wiped() && !mayMove {
 		m.failure = lost
 	}
 	next, chosen := v.proposer.Chosen()
@@ -52,7 +53,7 @@ func (r *reformer) wish(past *memory) wish {
 	case m.leaving && m.round.openedAt.IsZero():
 	case m.inView() && m.round.lacksMajority(), past.inView() && past.sealed && m.quorumLost(m.gone(past.view)):
 		return change
-	case m.inView() && m.views.noteStalled(m.now, m.ledger.commits) && m.round.complaint().Cause == Restarted:
+	case m.inView() && m.views.noteStalled(m.now, m.ledger.commits) && slices.Contains([]Cause{Restarted, Silent}, m.round.complaint().Cause):
 		return change
 	case m.hasJoined && (!m.inView() || !m.round.brokenAt.IsZero()):
 		return prepare

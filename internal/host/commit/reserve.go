@@ -52,7 +52,7 @@ func (d *delegate) inReserve() (hosts hostList) {
 		if n != nil {
 			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.wouldKeep() && n.standing.holds == e.Commits()+1) || (lately && n.standing.seat != 0 && n.standing.health != resigned))
 		}
-		inDoubt := seated && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
+		inDoubt := seated && e.standing.seat == 0 && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
 		if keeps && !inDoubt && e.post.now.Sub(c.heard) < keepTime {
 			hosts = append(hosts, c.host)
 		}

@@ -49,3 +49,18 @@ func TestAJobIsNotRevivedFromBeforeACommitThatNoSurvivorHeardOf(t *testing.T) {
 		t.Errorf("the site that was left out knows of %d commits, and is told %v", c.at(1, 0).Commits(), err)
 	}
 }
+
+func TestALastDelegateThatHasNotVotedCountsOnItsHostsThatHave(t *testing.T) {
+	c := newClub(t, 2)
+	c.at(1, 1).Resign(c.now)
+	c.run(time.Second)
+	c.at(1, 1).DropReserve()
+	voter := c.at(0, 1)
+	voter.Vote(c.now, voter.Next(), Digest{1, 2}, Labels{})
+	c.run(time.Second)
+	c.at(0, 0).Resign(c.now)
+	c.run(time.Second)
+	if voter.Err() != nil || !voter.InReserve() {
+		t.Errorf("the only holder of a part keeps no reserve, or is told %v", voter.Err())
+	}
+}

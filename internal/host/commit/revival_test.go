@@ -55,6 +55,7 @@ func TestALastDelegateThatHasNotVotedCountsOnItsHostsThatHave(t *testing.T) {
 	c.at(1, 1).Resign(c.now)
 	c.run(time.Second)
 	c.at(1, 1).DropReserve()
+	c.run(keepTime)
 	voter := c.at(0, 1)
 	voter.Vote(c.now, voter.Next(), Digest{1, 2}, Labels{})
 	c.run(time.Second)

@@ -13,4 +13,6 @@
 **Open.** On slower links Braid's own messages still crowd the news out: at 12 kB/s with the default patience, and in some runs at 40 kB/s with 600 ms. At 12 kB/s the site offered 16 kB/s of control frames, and its relay dropped over half.
 A quarter of those bytes were the job's news, a quarter scouts, and a fifth questions and answers. Counting any packet as a sign of life would not do, since in the traced silence none came. A site that is left out catches up, and no answer is wrong.
 
+One of 4,000 new seeds, `TestElasticSeeds` 202724 on f1d33cb1, also left a site out with no cause after the fix. It has not been traced.
+
 **Test.** `TestASiteBehindASlowLinkIsNotTakenForSilent`. `TestASiteBehindAVerySlowLinkIsNotTakenForSilent` is expected to fail.

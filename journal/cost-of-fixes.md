@@ -7,6 +7,14 @@ Mean sync in seconds, timed alternately on an idle AMD EPYC machine of 32 virtua
 | `larkspur.json --scale 20 --relays 16 --hosts 2 --lane-mbps 25 --steps 6 --compute 6` | 2.44, 2.38, 2.38 | 2.40, 2.36, 2.41 |
 | `chatter.json --scale 1 --relays 2 --hosts 2 --steps 30` | 0.28, 0.28, 0.29 | 0.29, 0.29, 0.29 |
 
+The same, once commits were noted at relays, records signed, and early chunks deferred:
+
+| | ba4460d8 | ce302202 |
+| --- | --- | --- |
+| `larkspur.json` | 2.43, 2.45, 2.40 | 2.37, 2.39, 2.38 |
+| `chatter.json` | 0.29, 0.28, 0.29 | 0.30, 0.29, 0.30 |
+| `sixteen.json --scale 100 --relays 2 --hosts 1 --steps 6 --compute 6` | 4.11, 4.14, 4.09 | 4.10, 4.12, 4.13 |
+
 Copies read their source twice, and each target reads its copy back. Seconds, by `e2e/sending/sending.py cp:600 files:10000`, in the same way:
 
 | | ba4460d8 | b886055a |
@@ -14,4 +22,4 @@ Copies read their source twice, and each target reads its copy back. Seconds, by
 | one file of 600 MB (floor 6.3, but 5.5 in the first run) | 6.57, 7.41, 7.54 | 8.22, 7.86, 8.02 |
 | 10,000 files of 15 kB | 4.55, 4.44, 4.84 | 7.63, 7.22, 6.95 |
 
-Each bug's own file has what it costs in waits, memory and round trips. Sixteen sites, DDP and HSDP have not been timed.
+Each bug's own file has what it costs in waits, memory and round trips. DDP and HSDP have not been timed.

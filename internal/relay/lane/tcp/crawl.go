@@ -10,6 +10,8 @@ import (
 
 // A pool of connections helps on a link that loses packets. On one that is only very slow, their handshakes and pings fill it, and
 // their chunks all arrive together, minutes late. The queue tells the two apart: a lane crawls if it meets a long one, and yet carries little.
+// But a route that has grown longer looks like a queue, and an idle lane carries little too. So a lane that has been fast crawls only
+// if data waits as well. One that has not cannot wait for that proof: its handshakes and pings may keep any data from coming.
 
 const (
 	crawlQueue = 300 * time.Millisecond
@@ -19,6 +21,8 @@ const (
 	// crawlSilence is added to silence. It outlasts two of TCP's timeouts behind such a queue.
 	crawlSilence = 8 * time.Second
 	rateMemory   = time.Second
+	// crawlProof outlasts the time that idle connections take to gather speed on a long route.
+	crawlProof = 3 * time.Second
 )
 
 // reading is what the kernel says of a lane's connections together.
@@ -50,6 +54,8 @@ func (l *Lane) read() (r reading) {
 type crawl struct {
 	rate      float64 // bytes a second that have lately crossed
 	at, until time.Time
+	wasFast   bool          // the rate has reached lane.Slow
+	waited    time.Duration // by data, at a lower rate
 }
 
 // note takes a reading, and returns the bytes since the last at the smoothed rate.
@@ -57,9 +63,15 @@ func (c *crawl) note(now time.Time, r reading) (bytes int) {
 	elapsed := min(now.Sub(c.at), rateMemory)
 	c.rate = (c.rate*rateMemory.Seconds() + float64(r.crossed)) / (rateMemory + elapsed).Seconds()
 	c.at = now
+	if r.unsent {
+		c.waited += elapsed
+	} else if !c.holds() {
+		c.waited = 0
+	}
+	backlogged := r.unsent && c.waited >= crawlProof
 	if c.rate >= lane.Slow {
-		c.until = now
-	} else if r.queue >= crawlQueue {
+		c.until, c.wasFast, c.waited = now, true, 0
+	} else if r.queue >= crawlQueue && (backlogged || !c.wasFast) {
 		c.until = now.Add(crawlLife)
 	}
 	return int(c.rate * elapsed.Seconds())

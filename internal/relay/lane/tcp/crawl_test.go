@@ -1,0 +1,60 @@
+package tcp
+
+import (
+	"testing"
+	"time"
+)
+
+// What a lane reads in each reportTime. A longer route looks like a queue, since the kernel keeps the old least round trip.
+var (
+	idle     = reading{queue: 350 * time.Millisecond, crossed: 10}
+	trickles = reading{queue: 350 * time.Millisecond, crossed: 500, unsent: true}
+	flows    = reading{queue: 350 * time.Millisecond, crossed: 50_000, unsent: true}
+)
+
+// crawlsWithin repeats a reading for a time, and reports whether the lane crawled at any point of it.
+func crawlsWithin(c *crawl, d time.Duration, r reading) (crawled bool) {
+	for range d / reportTime {
+		c.note(c.at.Add(reportTime), r)
+		crawled = crawled || c.holds()
+	}
+	return crawled
+}
+
+func TestAFastLaneDoesNotTakeALongerRouteForACrawl(t *testing.T) {
+	var c crawl
+	crawlsWithin(&c, time.Second, flows)
+	for step := range 5 {
+		if crawlsWithin(&c, 12*time.Second, idle) {
+			t.Fatalf("it crawls while idle before step %d", step)
+		}
+		if crawlsWithin(&c, 2*time.Second, trickles) || crawlsWithin(&c, time.Second, flows) {
+			t.Fatalf("it crawls while step %d gathers speed", step)
+		}
+	}
+}
+
+func TestAFastLaneCrawlsWhileItsLinkIsSlow(t *testing.T) {
+	var c crawl
+	crawlsWithin(&c, time.Second, flows)
+	if !crawlsWithin(&c, 6*time.Second, trickles) {
+		t.Fatal("it does not crawl, though data waits")
+	}
+	for range 5 {
+		crawlsWithin(&c, crawlLife/2, idle)
+		if !c.holds() {
+			t.Fatal("a pause between chunks ends the crawl")
+		}
+		crawlsWithin(&c, time.Second, trickles)
+	}
+	crawlsWithin(&c, crawlLife, idle)
+	if c.holds() {
+		t.Fatal("it goes on crawling with nothing to send")
+	}
+}
+
+func TestALaneThatWasNeverFastCrawlsBeforeItTakesChunks(t *testing.T) {
+	if !crawlsWithin(new(crawl), reportTime, idle) {
+		t.Fatal("it does not crawl behind a queue")
+	}
+}

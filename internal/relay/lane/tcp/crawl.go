@@ -11,7 +11,8 @@ import (
 // A pool of connections helps on a link that loses packets. On one that is only very slow, their handshakes and pings fill it, and
 // their chunks all arrive together, minutes late. The queue tells the two apart: a lane crawls if it meets a long one, and yet carries little.
 // But a route that has grown longer looks like a queue, and an idle lane carries little too. So a lane that has been fast crawls only
-// if data waits as well. One that has not cannot wait for that proof: its handshakes and pings may keep any data from coming.
+// if data waits, and adds such a queue to the delay at rest. One that has not cannot wait for that proof:
+// its handshakes and pings may keep any data from coming.
 
 const (
 	crawlQueue = 300 * time.Millisecond
@@ -56,6 +57,8 @@ type crawl struct {
 	at, until time.Time
 	wasFast   bool          // the rate has reached lane.Slow
 	waited    time.Duration // by data, at a lower rate
+	busy      time.Time     // when data last waited
+	atRest    time.Duration // the queue that the lane seemed to meet while none did
 }
 
 // note takes a reading, and returns the bytes since the last at the smoothed rate.
@@ -64,11 +67,14 @@ func (c *crawl) note(now time.Time, r reading) (bytes int) {
 	c.rate = (c.rate*rateMemory.Seconds() + float64(r.crossed)) / (rateMemory + elapsed).Seconds()
 	c.at = now
 	if r.unsent {
-		c.waited += elapsed
+		c.waited, c.busy = c.waited+elapsed, now
 	} else if !c.holds() {
 		c.waited = 0
+		if r.queue != 0 && now.Sub(c.busy) >= crawlProof {
+			c.atRest = r.queue
+		}
 	}
-	backlogged := r.unsent && c.waited >= crawlProof
+	backlogged := r.unsent && c.waited >= crawlProof && r.queue-c.atRest >= crawlQueue
 	if c.rate >= lane.Slow {
 		c.until, c.wasFast, c.waited = now, true, 0
 	} else if r.queue >= crawlQueue && (backlogged || !c.wasFast) {

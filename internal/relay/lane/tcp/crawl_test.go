@@ -3,6 +3,8 @@ package tcp
 import (
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // What a lane reads in each reportTime. A longer route looks like a queue, since the kernel keeps the old least round trip.
@@ -54,7 +56,25 @@ func TestAFastLaneCrawlsWhileItsLinkIsSlow(t *testing.T) {
 }
 
 func TestALaneThatWasNeverFastCrawlsBeforeItTakesChunks(t *testing.T) {
-	if !crawlsWithin(new(crawl), reportTime, idle) {
+	if !crawlsWithin(new(crawl), reportTime, reading{queue: time.Second, crossed: 500}) {
 		t.Fatal("it does not crawl behind a queue")
+	}
+}
+
+func TestALossyStepOnALongerRouteIsNoCrawl(t *testing.T) {
+	var c crawl
+	crawlsWithin(&c, time.Second, flows)
+	if crawlsWithin(&c, 12*time.Second, idle) || crawlsWithin(&c, 20*time.Second, trickles) {
+		t.Fatal("it crawls, though its data adds no delay")
+	}
+	if !crawlsWithin(&c, time.Second, reading{queue: time.Second, crossed: 500, unsent: true}) {
+		t.Fatal("it does not crawl behind a queue of its own")
+	}
+}
+
+func TestALaneThatWasNeverFastDoesNotTakeALongerRouteForACrawl(t *testing.T) {
+	known.Issue(t, "longer-route-passes-for-a-crawl", "it crawls while idle")
+	if crawlsWithin(new(crawl), 12*time.Second, idle) {
+		t.Fatal("it crawls while idle")
 	}
 }

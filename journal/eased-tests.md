@@ -186,7 +186,7 @@ It also read `625f1a62`, `a3e5aec2`, `a5537309`, `de9757e9`, `5a678ea0`, `d2b6ca
 
 | What was eased | Now |
 | --- | --- |
-| `30f52f53` dropped the case of a host that stays dead while a commit lacks its note | **It hid [a new bug](bugs/unnoted-commit-waits-for-a-dead-host.md).** The case passes on `d68614d3`. It is back, and expected to fail |
+| `30f52f53` dropped the case of a host that stays dead while a commit lacks its note | **It hid [a new bug](bugs/unnoted-commit-waits-for-a-dead-host.md).** The case passes on `d68614d3`. It is back, and passes since the fix |
 | `142d5a5c` dropped the case of a closed job's deferred chunks | **Restored.** It fails as it was, but lacked the `Leave` that the public `Close` does first |
 | `11044e59` and `03ab5835` excused a loss just after a site's fetch, even if its host had kept the state | **Tightened** to a host that has lost its state, and so has no reserve |
 

@@ -137,6 +137,7 @@ def test_megatron_compares_the_sites_weights(lab, tmp_path):
 
 ALONE = """
 import lightning, pytest, torch, braid.torch
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
 model = torch.nn.Linear(1, 1)
 optimizer = torch.optim.SGD(model.parameters())
@@ -144,6 +145,8 @@ pytest.raises(ValueError, lightning.Fabric(devices=1).backward, model(torch.ones
 torch.distributed.init_process_group("gloo")
 braid.torch.BraidProcessGroup.connect(torch.distributed.HashStore(), 0, 1, torch.distributed.default_pg_timeout)  # as hsdp() does
 optimizer.step()
+weights, state = get_state_dict(model, optimizer)  # each of these two steps at a rate of 0
+set_state_dict(model, optimizer, model_state_dict=weights, optim_state_dict=state)
 pytest.raises(ValueError, optimizer.step).match("by itself")
 with braid.join("by hand", hosts={"east": [0], "west": [0]}) as job:
     job.barrier()

@@ -62,11 +62,15 @@ def watch_new_optimizers() -> None:
 
 @functools.cache
 def _watch_steps() -> None:
-    """An optimizer's first step may only make its state, for a checkpoint to fill. torchft may train before it has a group."""
+    """An optimizer's first step, or any at a rate of 0, may only make its state, for a checkpoint to fill.
+
+    torchft may train before it has a group.
+    """
 
     def check(optimizer: Optimizer, *unused: Any) -> None:
         if optimizer in _stepped and dist.is_initialized() and "braid.torch.torchft" not in sys.modules:
-            refuse_to_train_alone()
+            if _may_be_alone() and any(group.get("lr") != 0 for group in optimizer.param_groups):  # last, as it may be on a GPU
+                refuse_to_train_alone()
 
     def note(optimizer: Optimizer, *unused: Any) -> None:
         _stepped[optimizer] = None

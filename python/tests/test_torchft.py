@@ -6,6 +6,7 @@ import time
 from datetime import timedelta
 from types import SimpleNamespace
 
+import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENT, SITES
@@ -118,5 +119,8 @@ def test_replicas_that_cannot_meet_fail_their_step_and_raise_nothing(lab, monkey
     monkeypatch.setattr("torchft.process_group.create_store_client", fail)
     group = ProcessGroupBraid()
     group.configure("", "east", 0, 2)
+    group.send([torch.ones(1)], 1, tag=1).wait(timedelta(seconds=1))  # as to heal the other
+    with pytest.raises(AssertionError, match="not initialized"):  # or it would pass for a checkpoint
+        group.recv([torch.ones(1)], 1, tag=1)
     summed(group)
     assert group.errored() is error

@@ -88,6 +88,10 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         self._begin()
         return super().allreduce_coalesced(tensors, opts)
 
+    def send(self, tensors: list[torch.Tensor], dst_rank: int, tag: int) -> Any:
+        """A healthy replica outlasts a newcomer that it cannot heal. A receive still raises, or it would pass for a checkpoint."""
+        return _DummyWork(tensors) if self._unjoined else super().send(tensors, dst_rank, tag)
+
     def errored(self) -> Exception | None:
         """Wait for the all-reduces made since the last call to commit, and return the reason if they do not."""
         uncommitted, self._uncommitted = self._uncommitted, False

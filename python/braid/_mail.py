@@ -17,7 +17,7 @@ import uuid
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Callable
+from typing import Callable, Sequence
 
 import numpy as np
 
@@ -28,8 +28,9 @@ from .errors import AgentError, BraidError
 
 _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
 # In place of that number: the sender has begun its stream, whose own number is the tag, and so many bytes
-# of its address follow as the group says; or it has ended it, and will dial again.
-_BEGIN, _END = -1, -2
+# of its address follow as the group says; or it has ended it, and will dial again;
+# or so many bytes follow as the group says, which name the tries that it gave up before the next message.
+_BEGIN, _END, _GIVEN_UP = -1, -2, -3
 _PROBE_EVERY = 2.0  # seconds
 _UNANSWERED = 5.0  # seconds for which a dial has waited, before it is put down to a rank that is known to have gone
 _NAME = 32  # bytes
@@ -47,6 +48,8 @@ class Delivery:
     tag: int
     address: str  # of the peer's mailbox, if that is known
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
+    in_try: str = ""  # a receive takes no message whose sender had given up this try, until release()
+    held: bool = False  # such a message has come, and is kept for it
     done: bool = False
     error: Exception | None = None
 
@@ -57,6 +60,7 @@ class _Message:
     sender: int
     tag: int
     data: Bytes
+    given_up: Sequence[str]
 
 
 @dataclass(eq=False)
@@ -113,20 +117,20 @@ class Mailbox:
         self._settle_at(self._connection)
 
     @uninterrupted
-    def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
+    def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes, given_up: Sequence[str] = ()) -> Delivery:
         """Start to send. It is done, and the bytes are free again, once the agent has them."""
         with self._lock:
             if address not in self._routes:
                 self._routes[address] = _Route(address, Worker("braid-send"))
         delivery, route = Delivery(group, peer, tag, address), self._routes[address]
         self._sends.add(delivery)
-        route.writer.submit(self._write, delivery, sender, route, data)
+        route.writer.submit(self._write, delivery, sender, route, data, "\n".join(given_up).encode())
         return delivery
 
     @uninterrupted
-    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "") -> Delivery:
+    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "", in_try: str = "") -> Delivery:
         """With the peer's ``address``, it fails even if that peer goes before its first message."""
-        delivery = Delivery(group, peer, tag, address, take)
+        delivery = Delivery(group, peer, tag, address, take, in_try)
         with self._lock:
             self._awaited.append(delivery)
             self._match()
@@ -153,12 +157,25 @@ class Mailbox:
         if delivery.error is not None:
             raise delivery.error
 
-    def withdraw(self, delivery: Delivery, error: Exception) -> None:
-        """Have a receive fail, unless it has taken its message."""
+    def withdraw(self, delivery: Delivery, error: Exception) -> bool:
+        """Have a receive fail, unless it has ended. Returns whether it did."""
         with self._lock:
             if delivery in self._awaited:
                 self._awaited.remove(delivery)
                 self._finish(delivery, error)
+                return True
+        return False
+
+    def awaited(self, group: int, peer: int | None, tag: int) -> list[Delivery]:
+        with self._lock:
+            return [d for d in self._awaited if (d.group, d.peer, d.tag) == (group, peer, tag)]
+
+    @uninterrupted
+    def release(self, delivery: Delivery) -> None:
+        """Let a receive take the message of any try."""
+        with self._lock:
+            delivery.in_try = ""
+            self._match()
 
     def post(self, notice: str) -> None:
         """For any mailbox that asks."""
@@ -200,8 +217,9 @@ class Mailbox:
 
     # Sending.
 
-    def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes) -> None:
-        self._put(route, _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
+    def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes, given_up: bytes) -> None:
+        preface = _HEAD.pack(len(given_up), 0, 0, _GIVEN_UP) + given_up if given_up else b""
+        self._put(route, preface + _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
         self._sends.discard(delivery)
         self._finish(delivery, route.broken and BraidError(f"cannot send to rank {delivery.peer}: {route.broken}"))
 
@@ -394,14 +412,18 @@ class Mailbox:
         return False
 
     def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
+        given_up: list[str] = []
         with suppress(OSError, EOFError):
             while origin.ended == number and not origin.gone:
                 group, sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
                 if size == _END:
                     origin.ended += 1
                     return
+                if size == _GIVEN_UP:
+                    given_up = _read_exactly(stream, group).tobytes().decode().split("\n")
+                    continue
                 origin.senders.add((group, sender))
-                message = _Message(group, sender, tag, _read_exactly(stream, size))
+                message, given_up = _Message(group, sender, tag, _read_exactly(stream, size), given_up), []
                 with self._lock:
                     self._arrived.append(message)
                     self._match()
@@ -415,10 +437,15 @@ class Mailbox:
 
     def _match(self) -> None:
         """End every receive that can be ended. It needs the lock."""
+        kept: set[_Message] = set()
         for delivery in list(self._awaited):
-            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag))
+            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag) and m not in kept)
             message = next((m for m in tagged if delivery.peer in (None, m.sender)), None)
-            if message is not None:
+            if message is not None and delivery.in_try in message.given_up:
+                kept.add(message)
+                delivery.held = True
+                self.changes.announce()
+            elif message is not None:
                 self._arrived.remove(message)
                 self._awaited.remove(delivery)
                 self._hand_over(message, delivery)

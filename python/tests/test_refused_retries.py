@@ -65,6 +65,42 @@ def test_ranks_that_wait_for_a_message_are_sent_back(lab, tmp_path):
     assert results(lab, tmp_path, pass_along, {"east": [0], "west": [0, 0]}, sends_first=False) == [[3, 33]] * 3
 
 
+def overtaken(tags, keeps):
+    """The sender begins again after a forward pass, and sends at once. With ``keeps``, the first try's receives serve the second."""
+    rank, works, told, at = dist.get_rank(), [], [], "start"
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+    for tries in itertools.count():
+        try:
+            braid.torch.iteration(0)
+            if tries == 0 and rank == 1 and len(tags) > 1:
+                braid.torch.iteration(0)  # before any call, which sends nobody back
+            loss = model(torch.ones(1))
+            if rank == tries == 0:
+                continue
+            if rank == 0 or tries == 0:
+                values = [torch.tensor(-1 if rank else 10 * tries + n) for n in range(len(tags))]
+            if not (keeps and works):
+                assert rank == 0 or all(value == -1 for value in values)
+                works = [(dist.irecv if rank else dist.isend)(value, 1 - rank, tag=tag) for value, tag in zip(values, tags)]
+            if keeps:
+                at = "barrier"
+                dist.barrier()
+            at = "message"
+            for work in works:
+                work.wait()
+            at = "end"
+            loss.backward()
+            return [[value.item() for value in values], told]
+        except braid.AbortedError:
+            told.append(at)
+
+
+@pytest.mark.parametrize(("tags", "keeps"), [([0], False), ([0, 1, 0], False), ([0, 0], True)])
+def test_a_receive_takes_no_message_of_its_senders_next_try(lab, tmp_path, tags, keeps):
+    sent, told = [10 + n for n in range(len(tags))], ["barrier" if keeps else "message"]
+    assert results(lab, tmp_path, overtaken, {"east": [0], "west": [0]}, tags=tags, keeps=keeps) == [[sent, []], [sent, told]]
+
+
 def test_their_retry_is_refused_if_an_earlier_message_has_come(lab, tmp_path):
     assert failed(run(lab, tmp_path, pass_along, sends_first=True), "JobLostError", "such a message")
 

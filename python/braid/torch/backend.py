@@ -324,13 +324,14 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if (self._number, self.layout.cards[peer].address, tag) in self._mailbox.abandoned:
             raise BraidError(f"an earlier send to rank {peer} with tag {tag} has timed out, and may yet arrive in this one's place: use another tag")
         data = raw(flatten([tensor]).to("cpu", copy=True)).numpy()  # a timeout or a signal may end the call before it is sent
-        delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
+        delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data, self.sync.position.given_up)
         return self._work_of(delivery, tensor)
 
     @_compat.tensors.on_plain_tensors
     def recv(self, tensors: Any, srcRank: int | None, tag: int = 0) -> MessageWork:  # noqa: N803
         tensor, peer = _only(tensors), srcRank
         check_tensors([], [tensor])
+        self._withdraw_earlier_tries(peer, tag)
         self._note_message("recv", peer, tag)
         ready = Ready.now([tensor])
 
@@ -342,14 +343,22 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
         address = "" if peer is None else self.layout.cards[peer].address
-        return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address), tensor)
+        in_try = self.sync.position.this_try if address and self.sync.position.is_named else ""
+        return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address, in_try), tensor)
+
+    def _withdraw_earlier_tries(self, peer: int | None, tag: int) -> None:
+        """A receive that has taken nothing gives way to its retry."""
+        position = self.sync.position
+        for earlier in self._mailbox.awaited(self._number, peer, tag) if position.given_up else []:
+            if earlier.in_try in position.given_up and self._mailbox.withdraw(earlier, BraidError("a later try has repeated this receive")):
+                position.take_back((self._number, "recv", peer, tag))
 
     def _work_of(self, delivery: Delivery, tensor: Tensor) -> MessageWork:
         def who_has_gone() -> str:
             return self.layout.missed([delivery.peer], self.sync.job)
 
         position = self.sync.position
-        kind = ReceiveInTry if delivery.take and delivery.address and position.is_named else MessageWork
+        kind = ReceiveInTry if delivery.in_try else MessageWork
         work = kind(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
         if isinstance(work, ReceiveInTry):
             work.belong_to(position, (self._number, "recv", delivery.peer, delivery.tag), self.layout.cards[delivery.peer].site)

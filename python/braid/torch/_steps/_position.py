@@ -12,7 +12,7 @@ import functools
 import operator
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from typing import Any, SupportsIndex
 
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook, register_optimizer_step_pre_hook
@@ -24,6 +24,7 @@ Iteration = SupportsIndex | str | tuple["Iteration", ...]
 NEEDS_ITERATION = "call braid.torch.iteration(n) at every rank, at the start of every try"
 
 _LONGEST_NAME = 100  # characters, so that any label fits in a step's
+_MOST_GIVEN_UP = 128
 _running = threading.local()  # its "position" is the one that this thread last named
 
 
@@ -68,6 +69,7 @@ class Position:
         iteration: The name that the script last gave, or "".
         retries: How often it has given that name again.
         stops: How many tries it has ended early, in all.
+        given_up: The last tries of this iteration that it has ended early.
         told: The groups whose last step has failed, in this try.
         has_called: It has made a call or a forward pass in this try.
         made: How many collectives this rank had started on groups of PyTorch's own, as the try began.
@@ -82,11 +84,12 @@ class Position:
         self.iteration = self.lost = ""
         self.retries = self.made = self.stops = 0
         self._began = self._longest = 0.0
+        self.given_up: deque[str] = deque(maxlen=_MOST_GIVEN_UP)
         self.told: set[object] = set()
         self.has_called = self.has_updated = self.has_settled = self.has_failed = self.is_uneven = False
         self._steps: Counter[object] = Counter()  # by group, those begun in this try
         self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
-        self._started: Counter[object] = Counter()  # by kind, how many in this try
+        self._started: Counter[object] = Counter()  # by kind, how many in this iteration, less those taken back
 
     @property
     def is_named(self) -> bool:
@@ -94,8 +97,8 @@ class Position:
 
     @property
     def this_try(self) -> str:
-        """The same at all the ranks that are in it."""
-        return f"{self.iteration} {self.retries} {self.stops}"
+        """The same at all the ranks that are in it, even at one that began again before it had made a call."""
+        return f"{self.iteration} {len(self.given_up)} {self.stops}"
 
     def follow_this_thread(self) -> None:
         _follow_optimizers()
@@ -107,6 +110,11 @@ class Position:
 
     def begin(self, iteration: str, made: int = 0, has_stopped: bool = False) -> None:
         """The last try's stop counts only now: a rank that a signal sends back must find its neighbours in the same one."""
+        if iteration != self.iteration:
+            self.given_up.clear()
+            self._started.clear()
+        elif has_stopped:
+            self.given_up.append(self.this_try)
         self.made, self.stops = made, self.stops + has_stopped
         self._longest, self._began = self.longest_try(), time.monotonic()
         self.retries = self.retries + 1 if iteration == self.iteration else 0
@@ -116,7 +124,6 @@ class Position:
         self.has_failed &= self.is_uneven
         self.told.clear()
         self._steps.clear()
-        self._started.clear()
 
     def note_join(self, entered: bool) -> None:
         """Ranks leave it in different iterations."""
@@ -130,8 +137,9 @@ class Position:
         return self._messages.setdefault(kind, self.retries) != self.retries
 
     def take_back(self, kind: object) -> None:
-        """A receive has been withdrawn. The next try may repeat it, if it was the only one of its kind."""
-        if self._started[kind] == 1:
+        """A receive has been withdrawn. The next try may repeat it, once all of its kind have been."""
+        self._started[kind] -= 1
+        if not self._started[kind]:
             self._messages.pop(kind, None)
 
     def next_step(self, group: object) -> int:

@@ -121,7 +121,7 @@ class MessageWork(_compat.groups.Work):
         return True
 
     def is_completed(self) -> bool:
-        return self._delivery.done and self.wait()
+        return (self._delivery.done or self._delivery.held) and self.wait()
 
     def is_success(self) -> bool:
         return self._delivery.done and self._delivery.error is None
@@ -147,23 +147,29 @@ class ReceiveInTry(MessageWork):
 
     def belong_to(self, position: Position, kind: object, site: str) -> None:
         self._position, self._kind, self._site, self._try = position, kind, site, position.this_try
+        self._is_taken_back = False
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         position = self._position
         if not self._delivery.done and position.this_try == self._try and not (_compat.autograd.in_backward() or in_callback()):
             in_background(self._ask_its_sender)
+        elif not self._delivery.done:
+            self._mailbox.release(self._delivery)
         try:
             return super().wait(timeout)
         except AbortedError:
-            if position.this_try == self._try:
-                position.has_called = position.has_failed = True
+            if position.this_try == self._try and not self._is_taken_back:
+                position.has_called = position.has_failed = self._is_taken_back = True
                 position.take_back(self._kind)
             raise
 
     def _ask_its_sender(self) -> None:
         mailbox, delivery = self._mailbox, self._delivery
-        while not mailbox.changes.wait(lambda: delivery.done, _ASK_EVERY) and self._position.this_try == self._try:
-            if mailbox.is_posted(self._try, delivery.address):
+        while not delivery.done:
+            has_news = mailbox.changes.wait(lambda: delivery.done or delivery.held, _ASK_EVERY)
+            if self._position.this_try != self._try:
+                return mailbox.release(delivery)
+            if delivery.held or (not has_news and mailbox.is_posted(self._try, delivery.address)):
                 why = f"rank {delivery.peer} has begun its iteration again, and not sent tag {delivery.tag}"
                 mailbox.withdraw(delivery, AbortedError(why, site=self._site, cause="requested"))
 

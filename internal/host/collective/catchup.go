@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -14,6 +15,9 @@ const (
 	aheadBytes   = 128 << 20
 	aheadCommits = 64
 )
+
+// inflowTime is the least that results are timed for: many round trips, since nothing comes during the first few.
+const inflowTime = 2 * time.Second
 
 // catchUp brings a host that is not a member level with those that are. It fetches
 // the state that they kept, and then the results of each step that committed since.
@@ -36,6 +40,30 @@ type catchUp struct {
 
 	got   int // bytes of all those, when it last looked
 	sizes struct{ state, result int }
+
+	inflow inflow
+}
+
+// inflow measures how fast results come. It leaves out the first, which is fetched
+// alone: its time is mostly round trips, and the rest share theirs.
+type inflow struct {
+	since          time.Time
+	taken, waiting int // bytes that have come since: those handed on for replay, and the rest
+}
+
+// take notes that a whole result has been handed on.
+func (f *inflow) take(now time.Time, size int) {
+	if f.since.IsZero() {
+		f.since = now
+	} else {
+		f.taken += size
+	}
+}
+
+// tooSlowFor reports whether so many more bytes would take over commit.LongReplay.
+func (f *inflow) tooSlowFor(now time.Time, bytes int) bool {
+	timed := now.Sub(f.since)
+	return !f.since.IsZero() && timed >= inflowTime && float64(bytes)*timed.Seconds() > float64(f.taken+f.waiting)*commit.LongReplay.Seconds()
 }
 
 // batch is one blob for each of the host's groups.
@@ -139,7 +167,7 @@ func (c *catchUp) advance(now time.Time) {
 		c.fetchState(now)
 	case c.awaitsWhatIsGone():
 		c.giveUp(now)
-	case c.prefersNewerState() && e.ledger.SkipReplay(now):
+	case c.prefersNewerState(now) && e.ledger.SkipReplay(now):
 		e.leastState = e.ledger.Commits()
 		e.fallBehind(now)
 	default:
@@ -153,20 +181,24 @@ func (c *catchUp) advance(now time.Time) {
 func (c *catchUp) noteProgress(now time.Time) {
 	got, size, _ := c.state.progress()
 	c.sizes.state = max(c.sizes.state, size)
+	c.inflow.waiting = 0
 	for _, b := range c.results {
 		part, _, _ := b.progress()
-		got += part
+		c.inflow.waiting += part
 	}
+	got += c.inflow.waiting
 	if got > c.got {
 		c.elastic.ledger.Fetched(now)
 	}
 	c.got = got
 }
 
-// prefersNewerState reports whether the caller is between two replays, and waits for results that are over twice the state's size in all.
-func (c *catchUp) prefersNewerState() bool {
+// prefersNewerState reports whether the caller is between two replays, and waits for results
+// that will be long in coming, and are over twice the state's size in all.
+func (c *catchUp) prefersNewerState(now time.Time) bool {
 	e := c.elastic
-	return c.awaitsResults() && c.due == nil && int(e.ledger.Commits()-e.applied)*c.sizes.result > 2*c.sizes.state
+	lacking := int(e.ledger.Commits()-e.applied)*c.sizes.result - c.inflow.waiting
+	return c.awaitsResults() && c.due == nil && lacking > 2*c.sizes.state && c.inflow.tooSlowFor(now, lacking)
 }
 
 // awaitsResults reports whether the caller has a fetched state, and the next step's results have yet to come.

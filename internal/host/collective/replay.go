@@ -63,6 +63,7 @@ func (c *catchUp) unpack(now time.Time) bool {
 		size += len(s.replay[group])
 	}
 	c.sizes.result = size
+	c.inflow.take(now, size)
 	c.due, c.results, c.ahead = s, c.results[1:], min(aheadBytes/size+1, aheadCommits)
 	return true
 }

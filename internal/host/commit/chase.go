@@ -16,8 +16,9 @@ const (
 	leastGain = 1.1
 	// pausePatience is how long the members wait for a replayed step or a fetched piece, beyond twice what the last step took.
 	pausePatience = 5 * time.Second
-	// longReplay is how long the members would have to pause for results, to make a newer state worth loading.
-	longReplay = 10 * time.Second
+	// LongReplay is how long the members would have to pause for results, to make a newer state worth loading.
+	// That excludes the caller once more, and comes only after the results that are on their way, which can take half as long.
+	LongReplay = 30 * time.Second
 )
 
 // chase is how a delegate follows its own site's replaying, while the members commit more.
@@ -55,7 +56,11 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 // needsPause reports whether the members should wait. Not for a site that has
 // stopped replaying: if its caller hangs, they would wait for ever.
 func (c *chase) needsPause(now time.Time) bool {
-	return c.outrun && now.Sub(later(c.moved, c.fed)) < pausePatience+2*c.took
+	patience := pausePatience + 2*c.took
+	if c.skipping { // no piece of the state comes until the link is clear of the results that were given up
+		patience = max(patience, LongReplay)
+	}
+	return c.outrun && now.Sub(later(c.moved, c.fed)) < patience
 }
 
 // followChase finds whether the members should pause for the team, which has these other hosts.
@@ -79,14 +84,14 @@ func (d *delegate) followChase(team uint64, hosts []*contact) {
 // Fetched says that a piece of a state or of a result has just come. The members' pause lasts while they do.
 func (e *Elastic) Fetched(now time.Time) { e.fetchedAt = now }
 
-// SkipReplay is for a host whose state is much smaller than the results that it lacks. It reports whether the
+// SkipReplay is for a host that could fetch a state much sooner than the results it lacks. It reports whether the
 // host should give that up for a newer one, because the members pause for its site and will go on doing so meanwhile.
 func (e *Elastic) SkipReplay(now time.Time) bool {
 	if e.delegate == nil {
 		return false
 	}
 	c := &e.delegate.chase
-	if !c.needsPause(now) || c.skipped != 0 || time.Duration(e.Commits()-c.level)*c.took < longReplay {
+	if !c.needsPause(now) || c.skipped != 0 {
 		return false
 	}
 	c.skipped, c.skipping = e.site.team, true

@@ -142,3 +142,53 @@ func TestAProgramThatEndsAfterItWasGivenUpIsNotAwaited(t *testing.T) {
 		t.Errorf("the answer was %d, and is now %d", before, after)
 	}
 }
+
+// narrow makes the kernel hold little between a program and its forwarder.
+func (s side) narrow() {
+	const size = 64 << 10
+	s.program.SetReadBuffer(size)
+	s.inquiries.programs.Range(func(_, program any) bool { return program.(*socket).SetWriteBuffer(size) == nil })
+}
+
+func (s side) awaitForsaken() {
+	for forsaken := false; !forsaken; time.Sleep(10 * time.Millisecond) {
+		forsaken = true
+		for _, program := range s.inquiries.programs.Range {
+			forsaken = forsaken && program.(*socket).forsaken.Load()
+		}
+	}
+}
+
+func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.T) {
+	for _, name := range []string{"destination", "client"} {
+		t.Run(name, func(t *testing.T) {
+			writer, reader := slowConnection(t)
+			if name == "client" {
+				writer, reader = reader, writer
+			}
+			reader.narrow()
+			const size = 512 << 10
+			must(writer.program.Write(make([]byte, size)))
+			writer.program.CloseWrite()
+			stopped := reader.stop(t.Context())
+			reader.awaitForsaken()
+			reader.program.SetDeadline(time.Now().Add(2 * remoteLimit))
+			if _, err := reader.program.Write(make([]byte, mostDrained)); err != nil {
+				t.Fatalf("the program could not get as far as reading: %v", err)
+			}
+			reader.program.CloseWrite()
+			for program := (&socket{TCPConn: reader.program}); program.unsent() > 0; {
+				time.Sleep(10 * time.Millisecond)
+			}
+			if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+				t.Fatalf("it was cut after %d bytes of %d, with %v", got, size, err)
+			}
+			if _, err := io.ReadAll(writer.program); err == nil {
+				t.Error("what was discarded had a clean end")
+			}
+			if err := <-stopped; (err != nil) != (name == "client") {
+				t.Errorf("the forwarder stopped with %v", err)
+			}
+		})
+	}
+}

@@ -27,6 +27,7 @@ var (
 	errStopping = errors.New("the forwarder is stopping")
 	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
 	errStranded = errors.New("its program had closed, and the memory for such data was full")
+	errDropped  = errors.New("its program wrote and closed after the forwarder had begun to stop")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 
@@ -43,6 +44,8 @@ type splice struct {
 
 	programEnded atomic.Bool   // it has cleanly ended what it writes
 	received     chan struct{} // closed once nothing more will be written to the program
+	beginDiscard func()        // see unblock
+	discarded    int64         // bytes
 
 	ctx       context.Context // ends when the connection breaks, with the first reason
 	fail      context.CancelCauseFunc
@@ -69,6 +72,7 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	defer context.AfterFunc(finishing, s.inbox.wake)()
 
 	var sending sync.WaitGroup
+	s.beginDiscard = sync.OnceFunc(func() { sending.Go(s.discard) })
 	sending.Go(s.send)
 	err := s.receive()
 	if s.socket.unwritable.Load() {
@@ -79,8 +83,13 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	}
 	s.flush()
 	halfClosed := program.halfClosed() // send may not have read as far as that end, and now never will
+	ended := !program.open()
 	tcp.Close()
 	sending.Wait()
+	if s.discarded > 0 && ended && program.calls { // it may never see the reset, as a destination's client does
+		lose(errDropped)
+		return err
+	}
 	if err != nil && halfClosed && program.wrote && !s.programEnded.Load() && finishing.Err() != nil {
 		lose(err)
 	}
@@ -163,9 +172,27 @@ func (s *splice) whileBlocked() error {
 	return nil
 }
 
+// unblock is for when the program takes no data. It may be waiting to write, and nothing else reads one that is forsaken.
+func (s *splice) unblock() {
+	if s.socket.forsaken.Load() && s.ctx.Err() == nil {
+		s.beginDiscard()
+	}
+}
+
+// discard drops what the program writes, until it ends or its socket is closed. The other program gets a reset in place of that.
+func (s *splice) discard() {
+	for err := os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+		s.socket.SetReadDeadline(time.Time{})
+		var n int64
+		n, err = io.Copy(io.Discard, s.socket.TCPConn)
+		s.discarded += n
+	}
+}
+
 // receive carries what the other program writes, and returns when the stream has no more to say.
 func (s *splice) receive() error {
 	lookAhead := func() error {
+		s.unblock()
 		s.inbox.lookAhead()
 		return nil
 	}
@@ -190,6 +217,9 @@ func (s *splice) flush() {
 		left := s.socket.unsent()
 		if left < before {
 			moved, before = time.Now(), left
+		}
+		if time.Since(moved) > lookEvery {
+			s.unblock()
 		}
 		if s.ctx.Err() != nil && time.Since(moved) > stallLimit {
 			return

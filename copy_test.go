@@ -14,6 +14,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -250,6 +251,47 @@ func TestADisplacedSenderDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASenderThatWasNeverAnsweredDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
+	known.Issue(t, "unanswered-copy-begins-anew", "the later file was replaced")
+	overtakeAnUnansweredCopy(t, true)
+}
+
+func TestASenderThatWasNeverAnsweredDoesNotReplaceTheLaterCopy(t *testing.T) {
+	overtakeAnUnansweredCopy(t, false)
+}
+
+func overtakeAnUnansweredCopy(t *testing.T, restart bool) {
+	defer func() { diskFault = nil }()
+	perform(t, 3, 1, func(s *stage) {
+		var cut atomic.Bool
+		heard, outcome := make(chan struct{}), make(chan error, 1)
+		diskFault = func() error { // the receiver looks at its disk before it answers
+			if !cut.Swap(true) {
+				s.split(0)
+				close(heard)
+			}
+			return nil
+		}
+		a, b, in := s.bootForObjects(0), s.bootForObjects(1), s.TempDir()
+		stale, later := os.DirFS(s.folderOf(files{"f": "stale"})), os.DirFS(s.folderOf(files{"f": "later"}))
+		receiver := s.offering(2, in)
+		go func() { outcome <- a.Copy(s.Context(), stale, "f", targets("in", "c"), CopyOptions{}) }()
+		<-heard
+		s.succeeds(b.Copy(s.Context(), later, "f", targets("in", "c"), CopyOptions{}))
+		if restart {
+			receiver.kill()
+			time.Sleep(time.Second)
+			s.offering(2, in)
+		}
+		s.split()
+		err := <-outcome
+		if text, _ := os.ReadFile(in + "/f"); string(text) != "later" {
+			s.Errorf("the later file was replaced")
+		}
+		s.failsWith(err, "has written to f")
+	})
 }
 
 func TestAReceiverThatDiesAmidOrAfterItsRenamesOnlyDelaysACopy(t *testing.T) {

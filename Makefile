@@ -61,7 +61,8 @@ example: build test-deps ## Train a transformer with HSDP across the lab while r
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/hsdp_in_lab.py
 
 test: $(SET_UP) ## Run every test and linter, installing what they need; this is what CI runs
-	@$(MAKE) $(SIDE_BY_SIDE) python unit-timeless e2e unit race-timeless lint portable
+	@$(MAKE) $(SIDE_BY_SIDE) python unit-timeless unit lint portable
+	@$(MAKE) $(SIDE_BY_SIDE) e2e race-timeless
 	@$(MAKE) $(SIDE_BY_SIDE) race-timed race-sim
 
 unit: unit-timeless unit-timed ## Run the Go tests, the simulator and the model check among them

@@ -14,6 +14,6 @@ That also covers a warm-up that is never stepped again, and a second scheduler b
 Putting the members' number in the state says nothing of the rounds that the site then passes over.
 
 **Cost.** Four more numbers in a sync, and one repeated sync for such a site. Every site passes over the garbage collector's objects once, and again whenever it shares its state.
-If no site that has not jumped is in the round, or the only ones resumed after their scheduler's step in it, a site stops though it may be right. A schedule that is no `LRScheduler` is not seen, nor is `ReduceLROnPlateau`.
+If no site that has not jumped is in the round, a site stops though it may be right. A schedule that is no `LRScheduler` is not seen, nor is `ReduceLROnPlateau`.
 
 **Test.** `test_diloco_schedules.py`.

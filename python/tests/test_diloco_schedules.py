@@ -83,3 +83,26 @@ def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     progress.others.note_send(True)
     counts, reason = progress.others.judge(progress.others.claim())
     assert not counts and type(schedule).__name__ in reason
+
+
+def resuming_amid_a_round(rank, saves_at):
+    """Only east saves, in a round in which the scheduler steps."""
+    (model, decay), path = scheduled(), rank.folder / f"{rank.site}.pt"
+    diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=8, delay=2, options={"timeout": PATIENT, "patience": PATIENT})
+    parts = diloco, decay.optimizer, decay
+    for part, state in zip(parts, torch.load(path) if path.exists() else []):
+        part.load_state_dict(state)
+    for iteration in diloco.iterations(24):
+        while decay.last_epoch < iteration // 9:
+            decay.step()
+        if (rank.site, iteration) == ("east", saves_at):
+            torch.save([part.state_dict() for part in parts], path)
+    return decay.last_epoch
+
+
+@pytest.mark.parametrize("saves_at", [8, 11, 15])
+def test_a_level_scheduler_is_confirmed_by_a_site_that_resumes_amid_the_round(sites, saves_at):
+    for _ in range(2):
+        sites.job += "-next"
+        sites.launch(resuming_amid_a_round, saves_at=saves_at)
+        assert sites.result() == 2

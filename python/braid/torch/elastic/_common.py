@@ -97,8 +97,8 @@ class Common:
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed = Fixed(model)
-        self._saved: dict[str, Tensor] = {}  # this site's model, in the last checkpoint
-        self._aside: dict[str, Tensor] = {}  # a copy of that model, while the script has the common one
+        self._saved: list[dict[str, Tensor]] = []  # this site's model, in each checkpoint since the last iteration began
+        self._aside: dict[str, Tensor] = {}  # its weights, and its buffers that differ, while the script has the common one
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -106,7 +106,10 @@ class Common:
         if set(map(id, self._model.parameters())) != set(map(id, (self._trained | self._frozen).values())):
             raise BraidError("the model has other parameters now, as after load_state_dict(assign=True): make DiLoCo after that")
         weights = {name: parameter.detach() for name, parameter in self._trained.items()}
-        return weights | {name: self._model.get_buffer(name) for name in self.buffers}
+        return weights | self._own_buffers()
+
+    def _own_buffers(self) -> dict[str, Tensor]:
+        return {name: self._model.get_buffer(name) for name in self.buffers}
 
     def take_model(self) -> None:
         self.fixed.check_layout()
@@ -116,25 +119,32 @@ class Common:
         copy_all(self.own(), self.weights | self.buffers)
 
     def own_for_checkpoint(self) -> dict[str, Tensor]:
-        self._saved = dict(self._aside) or self.own()
-        return self._saved
+        self._saved.append(self._own_buffers() | self._aside if self._aside else self.own())
+        return self._saved[-1]
+
+    def forget_forward(self) -> None:
+        """If an exception has cut a forward pass short, FSDP2 would keep its whole parameters."""
+        for unit in [unit for unit in Unit.all_of(self._model) if unit.is_in_forward]:
+            unit.rewind()
 
     def set_own_aside(self) -> None:
         """Make the model the common one. A checkpoint that has been taken, and may yet be saved, keeps this site's own."""
-        self._aside = self._aside or {name: tensor.clone() for name, tensor in self.own().items()}
-        self._saved.update(self._aside)
+        own = {name: tensor.clone() for name, tensor in self.own().items()}
+        for saved in self._saved:
+            saved.update(own)
+        self._aside = {name: own[name] for name in own if name in self.weights or digest(own[name]) != digest(self.buffers[name])}
         self.reset_model()
 
     def take_own_back(self) -> None:
-        """Training goes on."""
-        self._saved = {}
+        """Training goes on. A change to what was set aside is refused: it may have been computed from the common value."""
+        self._saved = []
         if not self._aside:
             return
-        own = self.own()
-        for name, weight in self.weights.items():
-            if digest(local(own[name])) != digest(local(weight).to(own[name].dtype)):
-                raise BraidError(f"the script has changed {name} since it left the loop: change weights only inside that")
-        copy_all(own, self._aside)
+        own, common = self.own(), self.weights | self.buffers
+        for name in self._aside:
+            if digest(local(own[name])) != digest(local(common[name]).to(own[name].dtype)):
+                raise BraidError(f"the script has changed {name} since it left the loop: change it only inside that")
+        copy_all({name: own[name] for name in self._aside}, self._aside)
         self._aside = {}
 
     def state_dict(self) -> dict[str, Any]:

@@ -51,10 +51,11 @@ class Progress:
         while self.next < end:
             iteration, began = self.next, time.monotonic()
             self.next, self.has_trained = iteration + 1, True
+            self.others.begins_round = iteration == start
             yield iteration
             self._seconds.append(time.monotonic() - began)
             self.pace = sum(self._seconds) / len(self._seconds)
-            self.others.note_iteration(iteration, iteration == start)
+            self.others.note_iteration(iteration)
 
     def jump_to(self, iteration: int) -> None:
         if iteration != self.next:

@@ -31,6 +31,7 @@ class Schedulers:
 
     Attributes:
         sent: The count of steps that goes with the weights which are being synced.
+        begins_round: Whether the last iteration that was handed out is its round's first.
     """
 
     def __init__(self, model: torch.nn.Module, given: LRScheduler | None) -> None:
@@ -38,18 +39,26 @@ class Schedulers:
         self._found: list[LRScheduler] | None = None
         self._steps: int | None = None
         self.sent: int | None = None
-        self._has_jumped = self._is_unproven = False
+        self.begins_round = self._has_jumped = self._is_unproven = False
 
     def look_again(self) -> None:
         """The script may have made more."""
         self._found = None
 
+    def for_checkpoint(self) -> int | None:
+        """The count after the round's first iteration, which a site that resumes amid the round could not take again."""
+        steps = self._count() if self.begins_round else self._steps
+        return None if self._found == [] else steps
+
+    def resume(self, steps: int | None) -> None:
+        self._steps = steps
+
     def note_jump(self) -> None:
         self._has_jumped, self._found, self._steps = True, None, None
 
-    def note_iteration(self, iteration: int, begins_round: bool) -> None:
+    def note_iteration(self, iteration: int) -> None:
         """The script has run it. Schedulers that have had a step for every iteration need no other proof."""
-        if begins_round or self._steps is None:
+        if self.begins_round or self._steps is None:
             self._steps = self._count()
         if self._has_jumped:
             level = (iteration, iteration + 1) if iteration else (0,)

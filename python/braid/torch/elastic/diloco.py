@@ -14,6 +14,7 @@ See journal/diloco.md.
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import operator
 from collections.abc import Generator, Iterator, Mapping
@@ -26,9 +27,12 @@ from ._common import Common, Exchange, Outer, copy_all
 from ._loop import Loop
 from ._progress import Progress
 from ._rounds import Rounds
+from ._writes import Writes
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
+# A checkpoint's "unstepped" may end with this and a number. With a key for it, dcp.load() would refuse older checkpoints.
+_STEPS = "\n\nschedulers' steps: "
 
 
 class DiLoCo:
@@ -95,7 +99,8 @@ class DiLoCo:
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
         self.site, self.rank = self._rounds.site, self._rounds.rank
-        self._is_resumed = self._has_begun = False
+        self._is_resumed = self._has_begun = self._is_in_loop = False
+        self._writes = Writes(parameter for parameter in model.parameters() if parameter.requires_grad)
 
     @property
     def members(self) -> list[str]:
@@ -107,6 +112,7 @@ class DiLoCo:
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
         If the loop is left early, the model becomes the common one of the last sync, and state_dict() keeps this site's own.
+        Weights that the script has loaded since the last iteration began stay in the model instead.
         Raises as Elastic.attempts() does.
         """
         if self._has_begun:
@@ -116,18 +122,23 @@ class DiLoCo:
             self._common.take_model()  # the script may have loaded weights meanwhile
         self._common.fixed.take()
         self._progress.save_schedule()
-        return Loop(self._iterations(operator.index(count)), self._leave_loop, self._common.take_own_back)
+        return Loop(self._iterations(operator.index(count)), self._leave_loop, self._go_on)
 
     def state_dict(self) -> dict[str, Any]:
         """The common model, the outer optimizer and this site's own model. The iteration that was last yielded counts as done."""
-        common = {"common": self._common.checkpoint(), "outer": self._outer.state_dict(), "round": self._rounds.number}
+        shared = self._common.checkpoint()
+        common = {"common": shared, "outer": self._outer.state_dict(), "round": self._rounds.number}
+        if (steps := self._progress.others.for_checkpoint()) is not None:
+            shared["unstepped"] += f"{_STEPS}{steps}"
         return {**common, "model": self._common.own_for_checkpoint(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
         if self._has_begun:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        self._common.load_state_dict(state["common"])
+        unstepped, _, steps = state["common"]["unstepped"].partition(_STEPS)
+        self._common.load_state_dict({**state["common"], "unstepped": unstepped})
+        self._progress.others.resume(int(steps) if steps else None)
         self._outer.load_state_dict(state["outer"])
         copy_all(self._common.own(), state["model"])
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
@@ -143,20 +154,35 @@ class DiLoCo:
         common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
-        yield from self._take_rounds(count)
+        with contextlib.closing(self._take_rounds(count)) as iterations:
+            for iteration in iterations:
+                self._writes.begin_iteration()
+                yield iteration
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
         if rounds.passed_over and common.iteration != count:
             raise BraidError(f"the run has synced at iteration {common.iteration}, and cannot end at {count}: ask for more")
 
+    def _go_on(self) -> None:
+        if self._is_in_loop:
+            self._writes.end_iteration()
+        self._common.take_own_back()
+        self._is_in_loop = True
+
     def _leave_loop(self) -> None:
+        """Python may call it long after the loop, so it asks what has been written since."""
+        self._is_in_loop = False
+        self._common.forget_forward()
+        if not self._writes.are_usual():
+            self._warn("the loop was left before its end. The model is not the common one: it keeps what the script wrote")
+            return
         self._common.set_own_aside()
         self._warn(
             f"the loop was left before its end, so the model is now the common one, of iteration {self._common.iteration}. "
             "What this site has trained and not yet synced is only in diloco.state_dict()"
         )
 
-    def _take_rounds(self, count: int) -> Iterator[int]:
+    def _take_rounds(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, self._common.fragments
         last = -(-count * len(fragments) // self._inner_steps) - 1
         exchange = None  # kept for the round's next attempt

@@ -10,8 +10,8 @@
 
 **Cost.** Four reads of each weight's version in an iteration. A script that writes weights in a new way, and breaks in that iteration, keeps its own model.
 
-**Open.** Until the `zip` is freed each site has its own model, and nothing is logged: no code of Braid's runs at that `break`. The late close still replaces buffers, and weights that were written through `.data`, by an optimizer, or just as often as in an iteration. It logs that it does.
+**Open.** Until the `zip` is freed each site has its own model, and nothing is logged: no code of Braid's runs at that `break`. The late close still replaces buffers, and weights that were written through `.data`, by `dcp.load` into shards with no `load_state_dict` after it (which moves neither the DTensor's version nor its shard's), by an optimizer, or just as often as in an iteration. It logs that it does.
 
 **Rejected.** A hook on `load_state_dict` misses `copy_`, and is pickled with the model. Reading from the stack whether the loop is still running depends on each Python's bytecode.
 
-**Test.** `test_diloco_breaks.py`: those of `under_a_kept_zip`, of which one is expected to fail.
+**Test.** `test_diloco_breaks.py`: those of `under_a_kept_zip`, of which two are expected to fail.

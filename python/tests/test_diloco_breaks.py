@@ -115,6 +115,10 @@ def under_a_kept_zip(rank, wrap, then):
     if then == "loads":
         learner.model.load_state_dict(best)
         kept.clear()
+    if then == "writes data":
+        for name, weight in learner.model.named_parameters():
+            weight.data.copy_(best[name])
+        kept.clear()
     if then == "goes on":
         for iteration in iterations:
             kept.clear()
@@ -137,6 +141,12 @@ def test_a_loop_that_is_closed_late_leaves_the_next_alone(sites):
 def test_sites_that_break_under_a_kept_zip_have_one_model(sites):
     sites.launch(under_a_kept_zip, wrap=torch.nn.Module.cpu, then="returns")
     assert sites.result() != Learner(network()).weights()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: loop-that-is-closed-late")
+def test_a_loop_that_is_closed_late_keeps_writes_that_pytorch_does_not_count(sites):
+    sites.launch(under_a_kept_zip, wrap=torch.nn.Module.cpu, then="writes data")
+    assert sites.result() == Learner(network()).weights()
 
 
 def clamping(rank):

@@ -13,6 +13,8 @@
 **Open.** On slower links Braid's own messages still crowd the news out: at 12 kB/s with the default patience, and in some runs at 40 kB/s with 600 ms. At 12 kB/s the site offered 16 kB/s of control frames, and its relay dropped over half.
 A quarter of those bytes were the job's news, a quarter scouts, and a fifth questions and answers. Counting any packet as a sign of life would not do, since in the traced silence none came. A site that is left out catches up, and no answer is wrong.
 
-One of 4,000 new seeds, `TestElasticSeeds` 202724 on f1d33cb1, also left a site out with no cause after the fix. It has not been traced.
+One of 4,000 new seeds, `TestElasticSeeds` 202724 on f1d33cb1, also left a site out with no cause after the fix, and still fails. No link is slow there.
+The site's only relay loses power at 4.6 s, while one host is paused until 5.6 s. A host looks for a relay's silence only every 4 s, so it can take 8 s to notice. The other two dial again at 12.0 s.
+That one has not by 13.3 s, when the site is left out. The judge excuses 8 s from the relay's return, and does not allow for the pause.
 
 **Test.** `TestASiteBehindASlowLinkIsNotTakenForSilent`. `TestASiteBehindAVerySlowLinkIsNotTakenForSilent` is expected to fail.

@@ -80,19 +80,21 @@ func (q *inquiries) answer(ctx context.Context, stream *braid.Conn) {
 }
 
 // willEnd reports whether all that a program at another host will ever write is on its way.
-// It gives a host that does not answer, or a program that may have ended, remoteLimit.
-func (q *inquiries) willEnd(ctx context.Context, host net.Addr, other contact) bool {
+// It gives a host that does not answer, or a program that may have ended, remoteLimit. A host is silent if it gave no answer in that time.
+func (q *inquiries) willEnd(ctx context.Context, host net.Addr, other contact) (will, silent bool) {
 	if other == (contact{}) {
-		return false
+		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, remoteLimit)
 	defer cancel()
 	addr := host.(braid.Addr)
 	addr.Port = other.port
 	answer, err := q.ask(ctx, addr, other.id)
-	return answer == nothingMore || isUnanswered(err) // a forwarder answers until all its connections are over
+	will = answer == nothingMore || isUnanswered(err) // a forwarder answers until all its connections are over
+	return will, !will && answer != mayHaveEnded && err != nil && ctx.Err() == context.DeadlineExceeded
 }
 
+// ask returns the last answer that came, even with an error.
 func (q *inquiries) ask(ctx context.Context, addr braid.Addr, id uint64) (standing, error) {
 	stream, err := q.endpoint.Dial(ctx, addr.String())
 	if err != nil {
@@ -101,13 +103,16 @@ func (q *inquiries) ask(ctx context.Context, addr braid.Addr, id uint64) (standi
 	stream.Forgo()
 	defer stream.Abort()
 	defer context.AfterFunc(ctx, stream.Abort)()
-	for {
+	for last := stillOpen; ; last = mayHaveEnded {
 		if _, err := stream.Write(wire.Append(nil, wire.Newest, id)); err != nil {
-			return stillOpen, err
+			return last, err
 		}
 		answer, err := wire.Receive[standing](stream, maxMessage)
+		if err != nil {
+			return last, err
+		}
 		if answer != mayHaveEnded || drive.Sleep(ctx, lookEvery) != nil {
-			return answer, err
+			return answer, nil
 		}
 	}
 }

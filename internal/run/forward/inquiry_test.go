@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,15 +13,18 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
-// slowWayTo returns an address that leads to another, and passes on at most 200 kB a second.
-func slowWayTo(t *testing.T, addr string) string {
+// slowWayTo returns an address that leads to another, and passes on at most 200 kB a second, or nothing while outage is locked.
+func slowWayTo(t *testing.T, addr string, outage *sync.RWMutex) string {
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { ln.Close() })
 	pass := func(to, from net.Conn) {
 		defer to.Close()
 		io.Copy(to, readerFunc(func(p []byte) (int, error) {
 			time.Sleep(10 * time.Millisecond)
-			return from.Read(p[:2000])
+			n, err := from.Read(p[:2000])
+			outage.RLock()
+			defer outage.RUnlock()
+			return n, err
 		}))
 	}
 	go func() {
@@ -52,8 +56,12 @@ func (s side) stop(ctx context.Context) <-chan error {
 const slowSize = 3 << 19
 
 func slowConnection(t *testing.T) (near, far side) {
+	return interruptibleConnection(t, new(sync.RWMutex))
+}
+
+func interruptibleConnection(t *testing.T, outage *sync.RWMutex) (near, far side) {
 	t.Parallel()
-	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr) })
+	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr, outage) })
 	server := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer server.Close()
 	to := server.Addr().String()
@@ -190,5 +198,20 @@ func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.
 				t.Errorf("the forwarder stopped with %v", err)
 			}
 		})
+	}
+}
+
+func TestAForwarderThatStopsInALongOutageReportsWhatItMayHaveCut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for remoteLimit")
+	}
+	var outage sync.RWMutex
+	near, far := interruptibleConnection(t, &outage)
+	outage.Lock()
+	defer outage.Unlock()
+	must(near.program.Write([]byte("last words")))
+	near.program.Close()
+	if err := far.Finish(t.Context()); err == nil {
+		t.Error("a closed program's data was dropped, and no error says so")
 	}
 }

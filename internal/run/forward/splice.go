@@ -28,6 +28,7 @@ var (
 	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
 	errStranded = errors.New("its program had closed, and the memory for such data was full")
 	errDropped  = errors.New("its program wrote and closed after the forwarder had begun to stop")
+	errSilent   = errors.New("the other host did not answer, and its program may have closed with data unsent")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 
@@ -148,18 +149,27 @@ func (s *splice) stopReceiving() {
 	case <-s.received:
 	case <-s.ctx.Done():
 	case <-s.inbox.looked:
-		s.awaitEnd()
+		silent := s.awaitEnd()
 		if !s.inbox.shut() {
+			if silent {
+				s.lose(errSilent)
+			}
 			s.fail(errStopping)
 		}
 	}
 }
 
-// awaitEnd returns when the stream has no more to give, or the other program is found not to have ended.
-func (s *splice) awaitEnd() {
-	if open := s.inbox.open; open.Err() == nil && s.inquiries.willEnd(open, s.stream.RemoteAddr(), s.socket.other) {
+// awaitEnd returns when the stream has no more to give, or the other program is found not to have ended, or its host to be silent.
+func (s *splice) awaitEnd() (silent bool) {
+	open := s.inbox.open
+	if open.Err() != nil {
+		return false
+	}
+	will, silent := s.inquiries.willEnd(open, s.stream.RemoteAddr(), s.socket.other)
+	if will {
 		<-open.Done()
 	}
+	return silent
 }
 
 // whileBlocked finds whether the program has ended. If not, a forwarder that is finishing owes it nothing.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,15 +13,18 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
-// slowWayTo returns an address that leads to another, and passes on at most 200 kB a second.
-func slowWayTo(t *testing.T, addr string) string {
+// slowWayTo returns an address that leads to another, and passes on at most 200 kB a second, or nothing while outage is locked.
+func slowWayTo(t *testing.T, addr string, outage *sync.RWMutex) string {
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { ln.Close() })
 	pass := func(to, from net.Conn) {
 		defer to.Close()
 		io.Copy(to, readerFunc(func(p []byte) (int, error) {
 			time.Sleep(10 * time.Millisecond)
-			return from.Read(p[:2000])
+			n, err := from.Read(p[:2000])
+			outage.RLock()
+			defer outage.RUnlock()
+			return n, err
 		}))
 	}
 	go func() {
@@ -52,8 +56,12 @@ func (s side) stop(ctx context.Context) <-chan error {
 const slowSize = 3 << 19
 
 func slowConnection(t *testing.T) (near, far side) {
+	return interruptibleConnection(t, new(sync.RWMutex))
+}
+
+func interruptibleConnection(t *testing.T, outage *sync.RWMutex) (near, far side) {
 	t.Parallel()
-	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr) })
+	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr, outage) })
 	server := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer server.Close()
 	to := server.Addr().String()
@@ -140,5 +148,70 @@ func TestAProgramThatEndsAfterItWasGivenUpIsNotAwaited(t *testing.T) {
 	s.forsaken.Store(true)
 	if after := s.standing(); before != nothingMore || after != stillOpen {
 		t.Errorf("the answer was %d, and is now %d", before, after)
+	}
+}
+
+// narrow makes the kernel hold little between a program and its forwarder.
+func (s side) narrow() {
+	const size = 64 << 10
+	s.program.SetReadBuffer(size)
+	s.inquiries.programs.Range(func(_, program any) bool { return program.(*socket).SetWriteBuffer(size) == nil })
+}
+
+func (s side) awaitForsaken() {
+	for forsaken := false; !forsaken; time.Sleep(10 * time.Millisecond) {
+		forsaken = true
+		for _, program := range s.inquiries.programs.Range {
+			forsaken = forsaken && program.(*socket).forsaken.Load()
+		}
+	}
+}
+
+func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.T) {
+	for _, name := range []string{"destination", "client"} {
+		t.Run(name, func(t *testing.T) {
+			writer, reader := slowConnection(t)
+			if name == "client" {
+				writer, reader = reader, writer
+			}
+			reader.narrow()
+			const size = 512 << 10
+			must(writer.program.Write(make([]byte, size)))
+			writer.program.CloseWrite()
+			stopped := reader.stop(t.Context())
+			reader.awaitForsaken()
+			reader.program.SetDeadline(time.Now().Add(2 * remoteLimit))
+			if _, err := reader.program.Write(make([]byte, mostDrained)); err != nil {
+				t.Fatalf("the program could not get as far as reading: %v", err)
+			}
+			reader.program.CloseWrite()
+			for program := (&socket{TCPConn: reader.program}); program.unsent() > 0; {
+				time.Sleep(10 * time.Millisecond)
+			}
+			if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+				t.Fatalf("it was cut after %d bytes of %d, with %v", got, size, err)
+			}
+			if _, err := io.ReadAll(writer.program); err == nil {
+				t.Error("what was discarded had a clean end")
+			}
+			if err := <-stopped; (err != nil) != (name == "client") {
+				t.Errorf("the forwarder stopped with %v", err)
+			}
+		})
+	}
+}
+
+func TestAForwarderThatStopsInALongOutageReportsWhatItMayHaveCut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for remoteLimit")
+	}
+	var outage sync.RWMutex
+	near, far := interruptibleConnection(t, &outage)
+	outage.Lock()
+	defer outage.Unlock()
+	must(near.program.Write([]byte("last words")))
+	near.program.Close()
+	if err := far.Finish(t.Context()); err == nil {
+		t.Error("a closed program's data was dropped, and no error says so")
 	}
 }

@@ -78,3 +78,16 @@ func TestALaneThatWasNeverFastDoesNotTakeALongerRouteForACrawl(t *testing.T) {
 		t.Fatal("it crawls while idle")
 	}
 }
+
+func TestAnIdleLaneWhoseRouteGrowsLongerDoesNotCrawl(t *testing.T) {
+	var c crawl
+	now := time.Now()
+	c.note(now, reading{crossed: 2e6})
+	for range 24 { // only pings cross, and the kernel keeps the old route's least round trip
+		now = now.Add(time.Second / 2)
+		c.note(now, reading{queue: 350 * time.Millisecond, crossed: 100})
+	}
+	if c.holds() {
+		t.Error("a fast lane crawls, though nothing has waited for it")
+	}
+}

@@ -219,3 +219,8 @@ Two waits are in no promise: the new bug above, and that for [two relays that st
 
 Of the new entries in [limits.md](limits.md#beyond-any-fix), one clause failed: [very close checkpoints](bugs/older-checkpoint-frozen-or-unread.md) look like no random start. It now has an expected failure.
 The proof for [a relaunch after a loss of power](bugs/relaunch-after-a-power-loss-waits.md) paused the old hosts, and promise 3 lets such a job wait. It holds with hosts that are cut off, as its test has them.
+
+## When notes hid a planted bug
+
+Once commits waited for a relay's note, none of 4,450 seeds of launches showed two runs under `no-check`. Presumably that round trip gives the fence time to be heard.
+The planted bug now skips the note too, and five of the first 115 seeds catch it. The judge and the seeds are unchanged.

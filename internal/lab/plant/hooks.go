@@ -63,6 +63,7 @@ var hooks = []hook{
 		}
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
+	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
 	{file: "host/naming/ending.go", at: "if e.done", after: " || plant.On(plant.NoFence)"},
 	{file: "host/commit/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
 	{file: "host/commit/delegate.go", at: "since := d.inTouchSince", after: `

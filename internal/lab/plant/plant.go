@@ -43,7 +43,7 @@ const (
 	// Where old processes wake.
 	StaleView    Bug = "stale-view"    // relays go back to an old view, which so gets a second successor
 	NoFence      Bug = "no-fence"      // founders do not end the last run
-	NoCheck      Bug = "no-check"      // a site votes before its relays have said that the run is open
+	NoCheck      Bug = "no-check"      // a site votes and commits before its relays have said that the run is open
 	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
 	// UncheckedBitFlip is RelayBitFlip, as endpoints would see it if they did not check tags.

@@ -222,5 +222,5 @@ The proof for [a relaunch after a loss of power](bugs/relaunch-after-a-power-los
 
 ## When notes hid a planted bug
 
-Once commits waited for a relay's note, none of 4,450 seeds of launches showed two runs under `no-check`. Presumably that round trip gives the fence time to be heard.
-The planted bug now skips the note too, and five of the first 115 seeds catch it. The judge and the seeds are unchanged.
+Once commits waited for a relay's note, none of 4,450 seeds of launches showed two runs under `no-check`. Presumably that round trip gives the fence time to be heard, and relays refuse a finished run's notes.
+The planted bug now skips the note too, and five of the first 115 seeds catch it. The judge and the seeds are unchanged. A second reader agreed, and noted that no test now shows the loss of the vote's check alone.

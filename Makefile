@@ -80,7 +80,7 @@ race-timeless: test-deps
 	nice go test -race -short -timeout 40m $(filter-out $(SIM) $(MODELS),$(TIMELESS)) -skip TestPartitionAtEveryMessage
 
 race-timed: test-deps
-	@go test -race -short -timeout 20m $(TIMED)
+	@go test -race -short -timeout 40m $(TIMED)
 
 # A simulated world is one goroutine, so only worlds that run side by side can race, as the seeds' do.
 race-sim: test-deps

@@ -49,6 +49,8 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
   It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every disk and every relay's memory that had their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) is lost.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
+- **DiLoCo's returning sites stop if every member is lost before their first sync, and a scheduler that they step themselves is not at the iteration.** One step in their first iteration may be the one that they had missed, or that iteration's own with one still missing.
+  A member that comes back has jumped too, unless it has a checkpoint of that very round, so to wait would seldom tell. `schedule=` avoids it.
 - **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.

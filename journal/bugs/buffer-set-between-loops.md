@@ -6,10 +6,10 @@
 
 **Cause.** `Common.take_own_back` checked only the weights for changes, and restored the buffers too.
 
-**Fix.** A buffer that equals the common one is not set aside, so a change to it stays. A change to any other is refused, as a weight's is. Keeping that too would be wrong for `mul_(0.5)`, which then starts from the common value.
+**Fix.** [Leaving a loop no longer touches the model](loop-that-is-closed-late.md), so nothing is set aside or restored.
 
-**Cost.** Batch norm that runs in training mode between two loops is refused, and so is a temperature that is set twice with no sync between.
+**Failed attempt.** Setting aside only the buffers that differed from the common ones, and refusing changes to those, missed a write of the common value itself. It also refused batch norm between two loops.
 
-**Open.** A write of the very value that the common model has is not seen, and the site's own value comes back. Tensors' version counters would see it, but would also refuse a script that swaps other values in for an evaluation, and back. They were not tried.
+**Cost.** None of its own.
 
-**Test.** `test_diloco_breaks.py`: those of `with_temperatures`, of which one is expected to fail.
+**Test.** `test_diloco_breaks.py`: `test_a_buffer_that_is_set_between_loops_stays`.

@@ -17,4 +17,6 @@ A site that has jumped [compares its schedulers with the others'](diloco-rates-a
 
 **Left.** With a grace, a site that is rounds late gets `JobLostError` if all the members break and end, since its results end with them. To wait for it they would need closing steps, which would hold a failing site too. Without a grace a slow site ends with their model.
 
-**Test.** `test_diloco_breaks.py`, and `test_a_site_that_leaves_its_loop_is_told_where_its_own_model_is` and `test_a_site_whose_schedule_begins_again_stops_before_it_counts` in `test_diloco_returns.py`.
+**Replaced.** What is said here of `break` gave three wrong answers, and [has been undone](loop-that-is-closed-late.md).
+
+**Test.** `test_diloco_breaks.py`, and `test_a_site_whose_schedule_begins_again_stops_before_it_counts` in `test_diloco_returns.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Amid a forward pass, FSDP2's `reshard()` leaves the root's whole parameters in place.
 
-**Fix.** Leaving the loop first rewinds the units whose pass was cut short. A handler must still be outside the loop to save.
+**Fix.** Whatever reads the site's model first rewinds the units whose pass was cut short.
 
 **Test.** `test_diloco_breaks.py`: `test_an_exception_in_a_sharded_forward_pass_leaves_one_model_and_a_checkpoint`.

@@ -4,14 +4,17 @@
 
 **Showed.** After a `break` under `bar = tqdm(zip(diloco.iterations(n), loader))` the sites' models differed. The script loaded its best weights, and the common model replaced them as `bar` was freed.
 
-**Cause.** Braid learns of a `break` only as Python frees the loop's generator, and `zip` keeps that alive.
+**Cause.** [The first fix of `break`](diloco-break-and-schedule.md) wrote the common model over the script's as Python freed the loop's generator. That happens at no known time, and can raise to nobody.
 
-**Fix.** `_writes.py` counts the writes to each weight since the iteration began, but for optimizers' steps. The model becomes the common one only if there were none, or as many as in an earlier whole iteration. Otherwise it stays, and the site logs that. A loop that is closed after another has begun does nothing.
+**Fix.** The model is written only while the script asks for an iteration or calls `finish()`. That call takes the last sync wherever the loop was left: each step says where the scripts have stopped, and once all have, its round is taken again as the last.
+A process that exits amid its iterations fails, unless it has called `close(keep_own=True)`. Neither depends on seeing the `break`.
 
-**Cost.** Four reads of each weight's version in an iteration. A script that writes weights in a new way, and breaks in that iteration, keeps its own model.
+**Cost.** A script that leaves its loop needs one more line, or it ends with status 1, in place of any that it gave `sys.exit()`. A launcher may then run it again. An early `finish()` sends one fragment twice. One more number in each sync.
+A process that never exits, or ends with `os._exit()`, has only a warning in its log, and none while it holds the iterator.
 
-**Open.** Until the `zip` is freed each site has its own model, and nothing is logged: no code of Braid's runs at that `break`. The late close still replaces buffers, and weights that were written through `.data`, by `dcp.load` into shards with no `load_state_dict` after it (which moves neither the DTensor's version nor its shard's), by an optimizer, or just as often as in an iteration. It logs that it does.
+**Failed attempt.** Counting each weight's writes, to guess whether the script had loaded any, missed buffers, `.data` and `dcp.load`. And sites differed until the `zip` was freed.
 
-**Rejected.** A hook on `load_state_dict` misses `copy_`, and is pickled with the model. Reading from the stack whether the loop is still running depends on each Python's bytecode.
+**Rejected.** To raise from `model.state_dict()` or `close()` would lose the model of a script that saves after a `break`, as 0.2.0's manual allows, and under a kept `zip` that cannot be told from a save inside the loop.
+An exit status had been tried before, and dropped because torchrun then kills ranks that are still saving. Now only the site's last rank to end fails, after Python has closed its files.
 
-**Test.** `test_diloco_breaks.py`: those of `under_a_kept_zip`, of which two are expected to fail.
+**Test.** `test_diloco_breaks.py`. `test_elastic_drawn_runs.py` draws a way to leave, and an iteration, for each site.

@@ -13,6 +13,6 @@
 **Cost.** None.
 
 **Followed up.** With two fragments, a run that adds 1 in each of 80 iterations ended at 78.67 after one return. The site had trained one round, and so moved its first fragment by 4 where the others moved it by 8.
-That is the average of what the sites did, as the manual defines it, so it was left.
+That has [a fix of its own](short-moves-count-in-full.md).
 
 **Test.** `test_a_site_that_sends_before_it_has_trained_does_not_count` and `test_settings_that_would_discard_every_iteration_are_refused` in `python/tests/test_diloco_returns.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Its tensors are the model's. Only the last dict was given copies before the model became the common one.
 
-**Fix.** Every dict since the last iteration began is.
+**Fix.** Every dict since the last iteration began was. Now [a `break` leaves the model alone](loop-that-is-closed-late.md), and none needs copies.
 
 **Test.** `test_diloco_breaks.py`: `test_every_checkpoint_before_a_break_keeps_the_sites_own_model`.

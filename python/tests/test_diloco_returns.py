@@ -76,6 +76,13 @@ def test_a_site_that_sends_before_it_has_trained_does_not_count(sites):
     assert moves[sites.wait("back north") // ROUND] == pytest.approx(ROUND)
 
 
+@pytest.mark.parametrize("fragments", [2, 4])
+def test_a_returning_sites_shorter_moves_do_not_shorten_the_average(sites, fragments):
+    relaunch(sites, "north", min_sites=2, pause=2, fragments=fragments)
+    moves = sites.result("east", "west")[1][fragments:]  # the first only give the optimizer a state
+    assert sites.has("back north") and sum(moves) == pytest.approx(COUNT * fragments)
+
+
 def test_a_site_whose_schedule_begins_again_stops_before_it_counts(sites):
     relaunch(sites, "north", min_sites=2, pause=2, hides_schedule=True)
     assert failed(sites.ends("north"), "BraidError", "schedule=")
@@ -136,10 +143,10 @@ def breaking(rank):
     logging.getLogger("braid").addHandler(said := logging.handlers.BufferingHandler(100))
     for _ in Learner(network()).join().diloco.iterations(14):
         break
-    return any("only in diloco.state_dict()" in record.getMessage() for record in said.buffer)
+    return any("until diloco.finish()" in record.getMessage() for record in said.buffer)
 
 
-def test_a_site_that_leaves_its_loop_is_told_where_its_own_model_is(sites):
+def test_a_site_that_leaves_its_loop_is_told_at_once_that_its_model_is_its_own(sites):
     sites.launch(breaking)
     assert sites.result()
 

@@ -85,14 +85,17 @@ def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     assert not counts and type(schedule).__name__ in reason
 
 
-def resuming_amid_a_round(rank, saves_at):
+def resuming_amid_a_round(rank, saves_at, min_sites=3):
     """Only east saves, in a round in which the scheduler steps."""
     (model, decay), path = scheduled(), rank.folder / f"{rank.site}.pt"
-    diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=8, delay=2, options={"timeout": PATIENT, "patience": PATIENT})
+    options = {"timeout": PATIENT, "patience": PATIENT}
+    diloco = braid.torch.DiLoCo(model, min_sites=min_sites, inner_steps=8, delay=2, options=options)
     parts = diloco, decay.optimizer, decay
     for part, state in zip(parts, torch.load(path) if path.exists() else []):
         part.load_state_dict(state)
     for iteration in diloco.iterations(24):
+        if rank.site == "east" and rank.has("again"):
+            rank.stop_once("stopped")
         while decay.last_epoch < iteration // 9:
             decay.step()
         if (rank.site, iteration) == ("east", saves_at):
@@ -106,3 +109,14 @@ def test_a_level_scheduler_is_confirmed_by_a_site_that_resumes_amid_the_round(si
         sites.job += "-next"
         sites.launch(resuming_amid_a_round, saves_at=saves_at)
         assert sites.result() == 2
+
+
+def test_its_checkpoint_does_so_if_that_site_is_lost(sites):
+    sites.launch(resuming_amid_a_round, saves_at=17)
+    sites.result()
+    sites.note("again")
+    sites.job += "-next"
+    sites.launch(resuming_amid_a_round, saves_at=None, min_sites=2)
+    sites.wait("stopped")
+    sites.kill("east")
+    assert sites.result("west", "north") == 2

@@ -74,6 +74,7 @@ class Common:
         outgoing: It has more such copies, for a step to write to.
         fragments: The names of the weights in each.
         iteration: The first that no round has covered.
+        early_end: The last round's number and its end, once all the members have left their loops and asked for it.
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
         was_replaced: A state that differs from it has been loaded.
@@ -97,11 +98,11 @@ class Common:
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed = Fixed(model)
-        self._saved: list[dict[str, Tensor]] = []  # this site's model, in each checkpoint since the last iteration began
-        self._aside: dict[str, Tensor] = {}  # its weights, and its buffers that differ, while the script has the common one
+        self.early_end: tuple[int, int] | None = None
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
+        self._forget_forward()
         _reshard(self._model)
         if set(map(id, self._model.parameters())) != set(map(id, (self._trained | self._frozen).values())):
             raise BraidError("the model has other parameters now, as after load_state_dict(assign=True): make DiLoCo after that")
@@ -118,37 +119,13 @@ class Common:
     def reset_model(self) -> None:
         copy_all(self.own(), self.weights | self.buffers)
 
-    def own_for_checkpoint(self) -> dict[str, Tensor]:
-        self._saved.append(self._own_buffers() | self._aside if self._aside else self.own())
-        return self._saved[-1]
-
-    def forget_forward(self) -> None:
+    def _forget_forward(self) -> None:
         """If an exception has cut a forward pass short, FSDP2 would keep its whole parameters."""
         for unit in [unit for unit in Unit.all_of(self._model) if unit.is_in_forward]:
             unit.rewind()
 
-    def set_own_aside(self) -> None:
-        """Make the model the common one. A checkpoint that has been taken, and may yet be saved, keeps this site's own."""
-        own = {name: tensor.clone() for name, tensor in self.own().items()}
-        for saved in self._saved:
-            saved.update(own)
-        self._aside = {name: own[name] for name in own if name in self.weights or digest(own[name]) != digest(self.buffers[name])}
-        self.reset_model()
-
-    def take_own_back(self) -> None:
-        """Training goes on. A change to what was set aside is refused: it may have been computed from the common value."""
-        self._saved = []
-        if not self._aside:
-            return
-        own, common = self.own(), self.weights | self.buffers
-        for name in self._aside:
-            if digest(local(own[name])) != digest(local(common[name]).to(own[name].dtype)):
-                raise BraidError(f"the script has changed {name} since it left the loop: change it only inside that")
-        copy_all({name: own[name] for name in self._aside}, self._aside)
-        self._aside = {}
-
     def state_dict(self) -> dict[str, Any]:
-        return {**self.checkpoint(), "fixed": dict(self.fixed.digests)}
+        return {**self.checkpoint(), "fixed": dict(self.fixed.digests), "early_end": self.early_end}
 
     def checkpoint(self) -> dict[str, Any]:
         frozen = {name: parameter.detach() for name, parameter in self._frozen.items()}
@@ -165,6 +142,7 @@ class Common:
         copy_all(tensors, state["tensors"])
         self.was_replaced |= state["iteration"] != self.iteration or before != list(map(digest, tensors.values()))
         self.iteration, self.unstepped = state["iteration"], set(state["unstepped"].splitlines())
+        self.early_end = state.get("early_end")
 
     def before_step(self, outer: torch.optim.Optimizer, make: Outer, names: Iterable[str]) -> None:
         """Until a weight's first step, its state only holds a place. Adam would count the step that made that."""
@@ -176,14 +154,20 @@ class Common:
 
 
 class Exchange:
-    """One round's: how far this site has moved some weights from the common copy, and then how far the sites have on average."""
+    """One round's: how far this site has moved some weights from the common copy, and then how far the sites have on average.
+
+    ``work`` says, by the number of each fragment that is sent, how many iterations this site's move holds. A site counts
+    by its share of the most that any has done, so a move that is short for want of iterations does not shorten the average.
+    """
 
     @torch.no_grad()
-    def __init__(self, common: Common, names: list[str], has_trained: bool) -> None:
+    def __init__(self, common: Common, work: Mapping[int, float]) -> None:
         common.fixed.check()
         own = common.own()
-        self._common, self._has_trained = common, has_trained
-        self._sent = {name: local(own[name]).clone() for name in names}
+        self._common, self._work = common, list(work.values())
+        self._fragments = [common.fragments[number] for number in work]
+        self._sent = {name: local(own[name]).clone() for names in self._fragments for name in names}
+        self._lengths = [sum(self._sent[name].numel() for name in names) for names in self._fragments]
         self._buffers = [own[name].clone() for name in common.buffers]
 
     @torch.no_grad()
@@ -193,23 +177,28 @@ class Exchange:
         for outgoing, buffer in zip(common.outgoing.buffers(), self._buffers):
             outgoing.copy_(buffer)
         self._moves = torch.cat([(local(common.weights[name]) - sent).flatten() for name, sent in self._sent.items()])
-        if not self._has_trained:
-            self._moves.zero_()
-        self._share = torch.tensor([float(self._has_trained)], device="cpu")  # of the sites, those that have trained
+        for moves, work in zip(self._moves.split(self._lengths), self._work):
+            if not work:
+                moves.zero_()
+        self._mean_work, self._most_work = (torch.tensor(self._work, dtype=torch.float64, device="cpu") for _ in range(2))
         size = sum(common.weights[name].numel() for name in self._sent)  # which all ranks know, though their shards differ
         for part in self._moves.tensor_split(1 + size // common.teams // _PART):
             yield replace(_collectives.all_reduce([part], "avg"), blank=0.0).in_teams(common.teams, f"a fragment of {size}")
-        yield _collectives.all_reduce([self._share], "avg")
+        yield _collectives.all_reduce([self._mean_work], "avg")
+        yield _collectives.all_reduce([self._most_work], "max")
 
     @torch.no_grad()
     def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool) -> None:
         """After the commit the model goes to the new common weights, but for a share of its own to ``keep``."""
         common, own = self._common, self._common.own()
-        share = self._share.item()
-        if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
-            common.before_step(outer, make, self._sent)
-            moves = self._moves.div_(share or 1).split(_collectives.lengths(list(self._sent.values())))
-            for name, move in zip(self._sent, moves):
+        moves: dict[str, Tensor] = {}
+        shares = (self._mean_work / self._most_work).nan_to_num().round(decimals=12).tolist()  # equal work gives exactly 1
+        for names, part, share in zip(self._fragments, self._moves.split(self._lengths), shares):
+            if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
+                moves.update(zip(names, part.div_(share or 1).split([self._sent[name].numel() for name in names])))
+        if moves:
+            common.before_step(outer, make, moves)
+            for name, move in moves.items():
                 common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
                 local(gradient).copy_(move.view(local(gradient).shape))
             outer.step()

@@ -24,12 +24,15 @@ class Progress:
     Attributes:
         next: The first iteration that this site has neither begun nor missed.
         has_trained: Whether its model has had an iteration since it was last the common one.
+        since: The first such iteration.
+        has_stopped: The script wants no more.
         pace: The seconds that the last ``interval`` iterations took on average, or None before the first.
         others: The schedulers that it was not given.
     """
 
     def __init__(self, model: torch.nn.Module, schedule: LRScheduler | None, interval: int) -> None:
-        self.next, self.has_trained = 0, False
+        self.next = self.since = 0
+        self.has_trained = self.has_stopped = False
         self.pace: float | None = None
         self._model, self._schedule = model, schedule
         self._seconds: deque[float] = deque(maxlen=interval)
@@ -48,14 +51,19 @@ class Progress:
 
     def train_to(self, end: int, start: int) -> Iterator[int]:
         """In the round that begins at ``start``."""
-        while self.next < end:
+        while self.next < end and not self.has_stopped:
             iteration, began = self.next, time.monotonic()
+            self.since = self.since if self.has_trained else iteration
             self.next, self.has_trained = iteration + 1, True
             self.others.begins_round = iteration == start
             yield iteration
             self._seconds.append(time.monotonic() - began)
             self.pace = sum(self._seconds) / len(self._seconds)
             self.others.note_iteration(iteration)
+
+    def count_between(self, start: int, end: int) -> int:
+        """How many of those iterations its model has had."""
+        return max(0, min(self.next, end) - max(self.since, start)) if self.has_trained else 0
 
     def jump_to(self, iteration: int) -> None:
         if iteration != self.next:

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import functools
 import math
+import secrets
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 from torch import Tensor
 
 from ..._arrays import Bytes
+from ...errors import JobLostError
 from ...job import Job
 from .._layout import log
 from .._steps._work import Work
@@ -18,7 +20,10 @@ from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._replica import Buffers
 from ._schedulers import CLAIM_LENGTH, Schedulers
-from .elastic import Elastic
+from ._status import Status
+from .elastic import Attempt, Elastic
+
+_GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
 
 
 class _Unwatched(Sync):
@@ -48,16 +53,20 @@ class Rounds(Elastic):
     """A round may outlast the timeout, and the members admit a site and share their state only between two.
 
     A site that returns cannot know how long that will be. So it waits for both until the job ends.
+
+    Each step says where the scripts have stopped. Once all have, it counts nowhere, and its round is taken again as the last.
     """
 
     _new_sync = _Unwatched
 
     def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
-        super().__init__(min_sites, options, **state)
-        self._schedulers = schedulers
+        super().__init__(min_sites, options, schedulers=schedulers, **state)
+        self._schedulers, self._common = schedulers, state["common"]
+        self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
-        self._lacks_seat = False
+        self._lacks_seat = self._all_have_stopped = False
+        self.status = Status(max(self._site.exchange(secrets.randbits(62))), self.timeout)
         self.members: list[str] = []  # of the last round, or else those from which the state after it came
 
     def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
@@ -80,13 +89,40 @@ class Rounds(Elastic):
         self._schedulers.look_again()  # since a site is about to be compared with this one
         super()._share()
 
+    def _get_ready(self, iterations: float) -> bool:
+        if not self._common.early_end:
+            is_ready = super()._get_ready(iterations)
+            if not self._common.early_end:  # which a state that it has just fetched may have
+                return is_ready
+        return super()._get_ready(self._common.early_end[0] + 1)
+
+    def _explain(self, error: BaseException) -> None:
+        if type(error) is JobLostError and not error.replaced:
+            raise JobLostError(
+                f"the job is over, and {self.site} has synced {self._common.iteration} iterations. The members have ended without "
+                "it, left their loops without diloco.finish(), or failed: their logs say which. Take the model from them, "
+                f"or resume from a checkpoint ({error})"
+            ) from error
+
     def _claim(self) -> list[int]:
-        return self._schedulers.claim() + super()._claim()
+        return [_GOES_ON if self.stopped_at is None else self.stopped_at, *self._schedulers.claim(), *super()._claim()]
 
     def _judge(self, maxima: list[int]) -> Verdict:
+        end, *maxima = maxima
         counts, reason = self._schedulers.judge(maxima[:CLAIM_LENGTH])
         self._leave_if(reason)
-        return super()._judge(maxima[CLAIM_LENGTH:]) if counts else Verdict.VOID
+        verdict = super()._judge(maxima[CLAIM_LENGTH:]) if counts else Verdict.VOID
+        self._all_have_stopped = verdict in (Verdict.AGREED, Verdict.UNEVEN) and end != _GOES_ON and not self._common.early_end
+        if not self._all_have_stopped:
+            return verdict
+        self._common.early_end = self.number, max(end, self._common.iteration)
+        return Verdict.VOID
+
+    def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
+        if self._all_have_stopped:  # which is no failure
+            attempt.committed, attempt._commits = False, self._job.commits
+        else:
+            super()._discard(attempt, verdict)
 
     @property
     def number(self) -> int:

@@ -2,12 +2,14 @@
 
 So each sync compares how many steps they had taken after the round's first iteration. A site that has jumped is *unproven* until
 its count is that of the other sites. If it is not, the sync counts nowhere, and that site stops.
+The count in the checkpoint that a run resumed from is part of the job's state, and so outlasts the site that loaded it.
 """
 
 from __future__ import annotations
 
 import gc
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -38,6 +40,7 @@ class Schedulers:
         self._model, self._given = model, given
         self._found: list[LRScheduler] | None = None
         self._steps: int | None = None
+        self._resumed: tuple[int, int | None] | None = None  # the start of a checkpoint's round, and its count
         self.sent: int | None = None
         self.begins_round = self._has_jumped = self._is_unproven = False
 
@@ -50,8 +53,14 @@ class Schedulers:
         steps = self._count() if self.begins_round else self._steps
         return None if self._found == [] else steps
 
-    def resume(self, steps: int | None) -> None:
-        self._steps = steps
+    def resume(self, iteration: int, steps: int | None) -> None:
+        self._steps, self._resumed = steps, (iteration, steps)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"resumed": self._resumed}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        self._resumed = state["resumed"]
 
     def note_jump(self) -> None:
         self._has_jumped, self._found, self._steps = True, None, None
@@ -63,6 +72,7 @@ class Schedulers:
         if self._has_jumped:
             level = (iteration, iteration + 1) if iteration else (0,)
             self._has_jumped, self._is_unproven = False, any(each.last_epoch not in level for each in self._all())
+            self._is_unproven &= (iteration, self._steps) != self._resumed
 
     def note_send(self, has_trained: bool) -> None:
         if has_trained and self._steps is None:  # it has only just resumed

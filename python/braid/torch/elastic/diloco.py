@@ -9,12 +9,13 @@ A *round* is one of Elastic's iterations. It syncs one fragment of the weights, 
 
 The last round sends every fragment, after all its iterations. A site that catches up passes over the rounds that have
 committed, and trains the whole of the next. So no site enters a step early, and starts the others' grace or timeout.
-See journal/diloco.md.
+
+The model is written only while the script asks for an iteration, or calls finish(). No code of Braid's need run at a ``break``,
+so nothing depends on seeing one. See journal/diloco.md.
 """
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import operator
 from collections.abc import Generator, Iterator, Mapping
@@ -22,17 +23,17 @@ from typing import Any
 
 import torch
 
-from ...errors import BraidError
+from ...errors import BraidError, JobEndedError
 from ._common import Common, Exchange, Outer, copy_all
-from ._loop import Loop
 from ._progress import Progress
 from ._rounds import Rounds
-from ._writes import Writes
+from ._status import at_exit
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
-# A checkpoint's "unstepped" may end with this and a number. With a key for it, dcp.load() would refuse older checkpoints.
+# A checkpoint's "unstepped" may end with these and their numbers. With keys for them, dcp.load() would refuse older checkpoints.
 _STEPS = "\n\nschedulers' steps: "
+_SINCE = "\n\ntrained since: "
 
 
 class DiLoCo:
@@ -99,8 +100,9 @@ class DiLoCo:
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
         self.site, self.rank = self._rounds.site, self._rounds.rank
-        self._is_resumed = self._has_begun = self._is_in_loop = False
-        self._writes = Writes(parameter for parameter in model.parameters() if parameter.requires_grad)
+        self._is_resumed = self._has_ended = False
+        self._run: Iterator[int] | None = None  # it outlives the script's loops, for finish()
+        self._count, self._cancel_exit = 0, lambda: None
 
     @property
     def members(self) -> list[str]:
@@ -111,18 +113,30 @@ class DiLoCo:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
-        If the loop is left early, the model becomes the common one of the last sync, and state_dict() keeps this site's own.
-        Weights that the script has loaded since the last iteration began stay in the model instead.
+        If the loop is left early, the model stays this site's own until finish().
         Raises as Elastic.attempts() does.
         """
-        if self._has_begun:
+        if self._run:
             raise BraidError("call iterations() once, and work out the epoch from the iteration, which may jump")
-        self._has_begun = True
         if not self._is_resumed:
             self._common.take_model()  # the script may have loaded weights meanwhile
         self._common.fixed.take()
         self._progress.save_schedule()
-        return Loop(self._iterations(operator.index(count)), self._leave_loop, self._go_on)
+        self._count = operator.index(count)
+        self._run = self._iterations()
+        return self._for_script(self._run)
+
+    def finish(self) -> None:
+        """After a loop that may have been left early, at every rank: take the last sync, of all that the sites have trained.
+
+        It waits until every site has called it or come to the end of its iterations. The model then has the same bits at all.
+        After a loop that ran to its end it does nothing.
+        """
+        self._progress.has_stopped = True
+        self._rounds.stopped_at = self._progress.next if self._progress.next < self._count else None
+        next(self._run or iter(()), None)
+        if not self._has_ended:
+            raise BraidError("finish() cannot give the sites one model: iterations() has raised, or was never called")
 
     def state_dict(self) -> dict[str, Any]:
         """The common model, the outer optimizer and this site's own model. The iteration that was last yielded counts as done."""
@@ -130,65 +144,82 @@ class DiLoCo:
         common = {"common": shared, "outer": self._outer.state_dict(), "round": self._rounds.number}
         if (steps := self._progress.others.for_checkpoint()) is not None:
             shared["unstepped"] += f"{_STEPS}{steps}"
-        return {**common, "model": self._common.own_for_checkpoint(), "iteration": self._progress.next}
+        if self._progress.since:
+            shared["unstepped"] += f"{_SINCE}{self._progress.since}"
+        return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
-        if self._has_begun:
+        if self._run:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        unstepped, _, steps = state["common"]["unstepped"].partition(_STEPS)
+        unstepped, _, since = state["common"]["unstepped"].partition(_SINCE)
+        unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
-        self._progress.others.resume(int(steps) if steps else None)
         self._outer.load_state_dict(state["outer"])
         copy_all(self._common.own(), state["model"])
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
-        self._progress.has_trained = self._progress.next > self._common.iteration
+        self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
+        self._progress.others.resume(self._common.iteration, int(steps) if steps and self._progress.has_trained else None)
         self._is_resumed, self._common.was_replaced = True, False
 
-    def close(self) -> None:
-        """Leave the job. The process's end does so too."""
+    def close(self, *, keep_own: bool = False) -> None:
+        """Leave the job. The process's end does so too.
+
+        A launch that has left its loop and not called finish() ends with status 1, since its model is not the other sites'.
+        ``keep_own`` says that this is meant, as when the run is to resume from a checkpoint.
+        """
+        if keep_own:
+            self._cancel_exit()
         self._rounds.close()
 
-    def _iterations(self, count: int) -> Generator[int, None, None]:
-        common, rounds, progress = self._common, self._rounds, self._progress
+    def _for_script(self, run: Iterator[int]) -> Iterator[int]:
+        """Python may close it at any time after a loop is left, or never, so that changes nothing."""
+        try:
+            for iteration in run:  # noqa: UP028 (yield from would close the run)
+                yield iteration
+        except GeneratorExit:
+            if not self._progress.has_stopped:
+                self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
+            raise
+
+    def _exit_amid_the_run(self) -> None:
+        self._rounds.status.fail(
+            f"{self.site} left DiLoCo's loop after {self._progress.next} of {self._count} iterations, before the last sync, "
+            "so its model is not the other sites'. Call diloco.finish() after the loop, "
+            "or diloco.close(keep_own=True) if that is meant"
+        )
+
+    def _iterations(self) -> Generator[int, None, None]:
+        common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
         common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
-        with contextlib.closing(self._take_rounds(count)) as iterations:
-            for iteration in iterations:
-                self._writes.begin_iteration()
-                yield iteration
+        self._cancel_exit = at_exit(self._exit_amid_the_run)
+        try:
+            yield from self._take_rounds(count)
+        finally:
+            self._cancel_exit()
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
-        if rounds.passed_over and common.iteration != count:
+        if rounds.passed_over and common.iteration != count and not common.early_end:
             raise BraidError(f"the run has synced at iteration {common.iteration}, and cannot end at {count}: ask for more")
-
-    def _go_on(self) -> None:
-        if self._is_in_loop:
-            self._writes.end_iteration()
-        self._common.take_own_back()
-        self._is_in_loop = True
-
-    def _leave_loop(self) -> None:
-        """Python may call it long after the loop, so it asks what has been written since."""
-        self._is_in_loop = False
-        self._common.forget_forward()
-        if not self._writes.are_usual():
-            self._warn("the loop was left before its end. The model is not the common one: it keeps what the script wrote")
-            return
-        self._common.set_own_aside()
-        self._warn(
-            f"the loop was left before its end, so the model is now the common one, of iteration {self._common.iteration}. "
-            "What this site has trained and not yet synced is only in diloco.state_dict()"
-        )
+        self._has_ended = True
+        if common.early_end and not progress.has_stopped:
+            raise JobEndedError(
+                f"the other sites called finish() after {common.iteration} of {count} iterations, while {self.site} was late "
+                "or away. It has their model"
+            )
 
     def _take_rounds(self, count: int) -> Generator[int, None, None]:
-        common, rounds, progress, fragments = self._common, self._rounds, self._progress, self._common.fragments
-        last = -(-count * len(fragments) // self._inner_steps) - 1
+        common, rounds, progress, fragments = self._common, self._rounds, self._progress, len(self._common.fragments)
+        last = -(-count * fragments // self._inner_steps) - 1
         exchange = None  # kept for the round's next attempt
         for attempt in rounds.attempts(last + 1, epoch=0):
+            if common.early_end not in (None, (last, count)):
+                (last, count), exchange = common.early_end, None
             number = attempt.iteration
-            end = min(count, (number + 1) * self._inner_steps // len(fragments))
+            end = min(count, self._end_of(number))
+            send_at = end if number == last else end - self._delay
             if rounds.at_any_rank(common.was_replaced):
                 self._take_common_model()
             trains = rounds.take_seat() or progress.has_trained
@@ -196,11 +227,12 @@ class DiLoCo:
                 exchange = None
                 progress.jump_to(common.iteration if trains else progress.next)
             if trains:
-                yield from progress.train_to(end if number == last else end - self._delay, common.iteration)
-            names = list(common.weights) if number == last else fragments[number % len(fragments)]
+                yield from progress.train_to(send_at, common.iteration)
             if exchange is None:
-                exchange = Exchange(common, names, progress.has_trained)
-                progress.others.note_send(progress.has_trained)
+                sent = range(fragments) if number == last else [number % fragments]
+                exchange = Exchange(common, {fragment: self._work_on(fragment, number, send_at) for fragment in sent})
+                only_follows = progress.has_stopped and progress.next <= common.iteration
+                progress.others.note_send(progress.has_trained and not only_follows)
             rounds.send(exchange, self._round_time())
             if trains:
                 yield from progress.train_to(end, common.iteration)
@@ -209,6 +241,17 @@ class DiLoCo:
             if attempt.committed:
                 exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained)
                 common.iteration, rounds.members, exchange = end, attempt.members, None
+                if progress.has_stopped and progress.next < send_at and number != last:
+                    self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")
+
+    def _end_of(self, number: int) -> int:
+        return (number + 1) * self._inner_steps // len(self._common.fragments)
+
+    def _work_on(self, fragment: int, number: int, send_at: int) -> float:
+        """The iterations in this site's move of a fragment. Of those beside its last sync, only the share to ``keep`` is left."""
+        last_round = number - 1 - (number - 1 - fragment) % len(self._common.fragments)
+        synced, count = min(self._end_of(last_round), self._common.iteration), self._progress.count_between
+        return count(synced, send_at) + self._keep * count(synced - self._delay, synced)
 
     def _take_common_model(self) -> None:
         if self._progress.has_trained:

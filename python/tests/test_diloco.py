@@ -64,12 +64,14 @@ def alone(count, ranks=1, delay=2, gap=range(0), width=15, tolerance=1e-4, outer
     weights = dict(common.model.named_parameters())
     outer = outer(weights.values()) if outer else torch.optim.SGD(weights.values(), 0.7, momentum=0.9, nesterov=True)
     learners = [Learner(network(width=width)) for _ in SITES]
+    work = torch.zeros(len(SITES), len(weights))  # the iterations in each move
     for number, start in enumerate(range(0, count, INTERVAL)):
         end = min(start + INTERVAL, count)
         names, send = (list(weights), end) if end == count else (FRAGMENTS[number % len(FRAGMENTS)], end - delay)
         if gap and start == gap.stop:
             learners[0] = Learner(copy.deepcopy(common.model))
             learners[0].optimizer.param_groups[0]["lr"] *= 0.99**start
+            work[0] = 0
         sent = {}
         for site, learner in enumerate(learners):
             if site or start not in gap:
@@ -79,8 +81,13 @@ def alone(count, ranks=1, delay=2, gap=range(0), width=15, tolerance=1e-4, outer
                     if iteration < end:
                         learner.learn(iteration, range(site * ranks, (site + 1) * ranks))
         outer.zero_grad()
-        for name in names:
-            weights[name].grad = weights[name].detach() - torch.stack([own[name] for own in sent.values()]).mean(0)
+        work += send - start
+        for column, name in zip(work.T, weights):
+            if name in names:
+                counts = column[-len(sent) :]
+                moves = sum(weights[name].detach() - own[name] for own in sent.values())
+                weights[name].grad = moves * (counts.max() / counts.sum()).nan_to_num()
+            column[:] = 0.5 * (end - send) if name in names else column + end - send
         outer.step()
         for learner in sent:
             for name in names:

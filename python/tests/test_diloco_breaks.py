@@ -1,37 +1,128 @@
-"""DiLoCo's sites that leave their loops early have one model, and lose nothing that a checkpoint holds. See sites.py."""
+"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or their launches fail. See sites.py."""
 
 # ruff: noqa: F811 (the fixture is imported)
 
 import contextlib
 import copy
 import itertools
+import os
+import subprocess
+import sys
 
 import pytest
 import torch
 import torch.distributed as dist
+from conftest import PATIENT, SITES
+from exits import for_each
 from sites import ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
+
+from braid import BraidError
 
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
 
 
-def leaving(rank, wrap, how):
+def statuses(sites):
+    """By site, the greatest of its ranks'."""
+    sites.ends()
+    return [max(rank.exitcode for rank in sites._launches[site][1]) for site in SITES]
+
+
+def leaving(rank, wrap, how, last=LAST, then="finish"):
     learner = Learner(wrap(network())).join()
-    kept = learner.diloco.iterations(COUNT)  # as by a progress bar
-    with contextlib.suppress(KeyError):
-        for iteration in kept:
-            learner.learn(iteration, [learner.diloco.rank])
-            if iteration == LAST and how == "exception":
-                raise KeyError
-            if iteration == LAST:
-                break
+    last = last[rank.site] if isinstance(last, dict) else last
+    for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+    if then:
+        getattr(learner.diloco, then)()
     return learner.weights()
 
 
-@pytest.mark.parametrize("wrap, how", [(ddp, "break"), (fsdp, "break"), (fsdp, "exception")])
-def test_sites_that_leave_their_loops_have_one_model(sites, wrap, how):
-    sites.launch(leaving, hosts=(0, 1), wrap=wrap, how=how)
-    assert sites.result() != Learner(network()).weights()
+@pytest.mark.parametrize("wrap, how", [(ddp, "break"), (fsdp, "kept zip"), (fsdp, "exception")])
+def test_finish_ends_a_run_as_if_it_had_been_that_long(sites, wrap, how):
+    sites.launch(leaving, hosts=(0, 1), wrap=wrap, how=how, last=6)
+    assert sites.result() == alone(7, 2) and statuses(sites) == [0] * 3
+
+
+def test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iterations(sites):
+    sites.launch(leaving, wrap=ddp, how="loader first", last=COUNT - 1)
+    assert sites.result() == alone(COUNT) and statuses(sites) == [0] * 3
+
+
+@pytest.mark.parametrize(
+    "how, last, then", [("break", LAST, "close"), ("kept zip", LAST, ""), ("next", LAST, ""), ("loader first", COUNT - 1, "")]
+)
+def test_without_it_every_launch_fails(sites, how, last, then):
+    sites.launch(leaving, wrap=ddp, how=how, last=last, then=then)
+    assert statuses(sites) == [1] * 3
+
+
+def adding(rank, ends, delay):
+    """Each iteration adds 1 to every weight."""
+    model = torch.nn.ParameterList(torch.zeros(1) for _ in range(2))
+    diloco = Learner(model).join(delay=delay, keep=0.5 * bool(delay), outer=lambda weights: torch.optim.SGD(weights, 1)).diloco
+    for _ in itertools.islice(diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
+        for parameter in model:
+            parameter.data += 1
+    diloco.finish()
+    return [parameter.item() for parameter in model], diloco.state_dict()["iteration"]
+
+
+@pytest.mark.parametrize("ends", [(2, 7, 11), (6, 6, 6), (0, 4, COUNT + 1), (13, 13, 13)])
+def test_sites_may_finish_at_different_iterations(sites, ends):
+    sites.launch(adding, ends=ends, delay=0)
+    end = min(max(ends), COUNT)
+    assert sites.result() == (pytest.approx([end, end]), end)
+
+
+def late(rank, finishes):
+    learner = Learner(network()).join(min_sites=2, options={"grace": 0.5})
+    for iteration in itertools.islice(learner.diloco.iterations(COUNT), 10):
+        learner.learn(iteration, [learner.diloco.rank])
+        rank.wait("east 9") if rank.site == "north" and iteration == 1 else rank.note(f"{rank.site} {iteration}")
+        if rank.site == "north" and not finishes:
+            rank.wait("gone")
+    learner.diloco.finish() if finishes else learner.diloco.close(keep_own=True)
+    return learner.weights()
+
+
+def test_finish_waits_for_a_site_that_is_rounds_behind(sites):
+    sites.launch(late, finishes=True)
+    assert sites.result()
+
+
+def test_without_it_that_site_is_told_that_the_members_may_have_left_their_loops(sites):
+    sites.launch(late, finishes=False)
+    sites.ends("east", "west")
+    sites.note("gone")
+    assert failed(sites.ends("north"), "JobLostError", "left their loops without diloco.finish()")
+
+
+SAVING = """
+import sys, time, os, torch, torch.distributed as dist, braid.torch
+dist.init_process_group("gloo")
+model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+rank, pids = dist.get_rank(), [0, 0]
+dist.all_gather_object(pids, os.getpid())
+for _ in (kept := enumerate(braid.torch.DiLoCo(model, min_sites=1, inner_steps=9).iterations(9))):
+    break
+dist.destroy_process_group()
+if rank == 0:
+    while os.path.exists(f"/proc/{pids[1]}"):  # until torchrun has seen its status
+        time.sleep(0.01)
+    time.sleep(0.5)
+    (unclosed := open(sys.argv[1], "w")).write("saved")
+sys.exit(0)
+"""
+
+
+def test_torchrun_fails_only_once_every_rank_has_saved(sites):
+    (script := sites.folder / "saving.py").write_text(SAVING)
+    env = os.environ | sites.lab.env("east", 0) | {"BRAID_JOB": sites.job, "BRAID_SITES": "east", "GLOO_SOCKET_IFNAME": "lo"}
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1", "--nproc-per-node=2"]
+    env["PYTHONPATH"] = os.pathsep.join(sys.path)
+    end = subprocess.run([*torchrun, script, sites.folder / "model"], env=env, capture_output=True, text=True, timeout=PATIENT)
+    assert end.returncode and "Call diloco.finish()" in end.stderr, end.stderr
+    assert (sites.folder / "model").read_text() == "saved"
 
 
 def stopping(rank, takes_it_early):
@@ -46,6 +137,7 @@ def stopping(rank, takes_it_early):
         early = [part.state_dict() for part in parts]
         if iteration == LAST:
             break
+    learner.diloco.close(keep_own=True)
     return torch.save(early if takes_it_early else [part.state_dict() for part in parts], path)
 
 
@@ -54,28 +146,21 @@ def test_a_checkpoint_that_is_saved_after_a_break_has_all_the_training(sites, ta
     for end in None, alone(COUNT, 2, delay=1):
         sites.job += "-next"
         sites.launch(stopping, hosts=(0, 1), takes_it_early=takes_it_early)
-        assert sites.result() == end
+        assert sites.result() == end and statuses(sites) == [0] * 3
 
 
-def in_several_loops(rank, prunes):
+def in_several_loops(rank):
     learner = Learner(network()).join()
     iterations = learner.diloco.iterations(COUNT)
     for _ in range(0, COUNT + 1, 4):
         for iteration in itertools.islice(iterations, 4):
             learner.learn(iteration, [learner.diloco.rank])
-        if prunes:
-            learner.model[0].weight.data[0] = 0
     return learner.weights()
 
 
 def test_a_loop_that_is_taken_up_again_goes_on_with_the_sites_own_model(sites):
-    sites.launch(in_several_loops, prunes=False)
-    assert sites.result() == alone(COUNT)
-
-
-def test_it_is_refused_if_the_weights_were_changed_meanwhile(sites):
-    sites.launch(in_several_loops, prunes=True)
-    assert failed(sites.ends(), "BraidError", "changed 0.weight")
+    sites.launch(in_several_loops)
+    assert sites.result() == alone(COUNT) and statuses(sites) == [0] * 3
 
 
 def with_temperatures(rank, length, temperatures):
@@ -88,20 +173,10 @@ def with_temperatures(rank, length, temperatures):
     return used
 
 
-def test_a_buffer_that_is_set_between_loops_stays(sites):
-    sites.launch(with_temperatures, length=6, temperatures=[1, 0.5, 0.25])
-    assert sites.result() == [1, 0.5, 0.25]
-
-
-def test_it_is_refused_if_the_script_saw_another_value_than_the_sites_own(sites):
-    sites.launch(with_temperatures, length=2, temperatures=[0.5, 0.25])
-    assert failed(sites.ends(), "BraidError", "changed temperature")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: buffer-set-between-loops")
-def test_a_buffer_that_is_set_to_the_common_value_stays(sites):
-    sites.launch(with_temperatures, length=2, temperatures=[0.5, 1])
-    assert sites.result() == [0.5, 1]
+@pytest.mark.parametrize("length, temperatures", [(6, [1, 0.5, 0.25]), (2, [0.5, 0.25]), (2, [0.5, 1])])
+def test_a_buffer_that_is_set_between_loops_stays(sites, length, temperatures):
+    sites.launch(with_temperatures, length=length, temperatures=temperatures)
+    assert sites.result() == temperatures
 
 
 def under_a_kept_zip(rank, wrap, then):
@@ -137,13 +212,6 @@ def test_a_loop_that_is_closed_late_leaves_the_next_alone(sites):
     assert sites.result() == alone(COUNT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: loop-that-is-closed-late")
-def test_sites_that_break_under_a_kept_zip_have_one_model(sites):
-    sites.launch(under_a_kept_zip, wrap=torch.nn.Module.cpu, then="returns")
-    assert sites.result() != Learner(network()).weights()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: loop-that-is-closed-late")
 def test_a_loop_that_is_closed_late_keeps_writes_that_pytorch_does_not_count(sites):
     sites.launch(under_a_kept_zip, wrap=torch.nn.Module.cpu, then="writes data")
     assert sites.result() == Learner(network()).weights()
@@ -157,19 +225,21 @@ def clamping(rank):
         checkpoints = [learner.diloco.state_dict() for _ in range(2)]
         if iteration == LAST:
             break
-    return [torch.equal(checkpoint["model"]["0.weight"], own) for checkpoint in checkpoints], learner.weights()
+    return [torch.equal(checkpoint["model"]["0.weight"], own) for checkpoint in checkpoints]
 
 
 def test_every_checkpoint_before_a_break_keeps_the_sites_own_model(sites):
     sites.launch(clamping)
-    assert sites.result()[0] == [True, True]
+    assert sites.result() == [True, True]
 
 
 def failing_in_forward(rank):
     learner = Learner(fsdp(network())).join()
     with contextlib.suppress(ZeroDivisionError):
         learner.train(COUNT, lambda done: done == LAST and learner.model[1].register_forward_hook(lambda *unused: 1 / 0))
-    return sorted(learner.diloco.state_dict()["model"]), learner.weights()
+    names = sorted(learner.diloco.state_dict()["model"])
+    learner.diloco.finish()
+    return names, learner.weights()
 
 
 def test_an_exception_in_a_sharded_forward_pass_leaves_one_model_and_a_checkpoint(sites):
@@ -177,14 +247,13 @@ def test_an_exception_in_a_sharded_forward_pass_leaves_one_model_and_a_checkpoin
     assert sites.result()[0] == sorted(network().state_dict())
 
 
-def behind_a_loader(rank):
+def finishing_in_vain(rank):
     learner = Learner(network()).join()
-    for _, iteration in zip(range(COUNT), learner.diloco.iterations(COUNT)):
-        learner.learn(iteration, [learner.diloco.rank])
-    return learner.weights()
+    with contextlib.suppress(BraidError):
+        learner.train(COUNT, lambda done: learner.model.register_buffer("new", torch.zeros(1)))
+    learner.diloco.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: zip-drops-the-last-round")
-def test_a_loader_that_ends_with_the_iterations_loses_no_round(sites):
-    sites.launch(behind_a_loader)
-    assert sites.result() == alone(COUNT)
+def test_finish_raises_after_a_loop_that_has_failed(sites):
+    sites.launch(finishing_in_vain)
+    assert failed(sites.ends(), "BraidError", "finish() cannot")

@@ -1,6 +1,7 @@
 """Drawn runs of Elastic and DiLoCo match one process that is given the iterations which each site really trained. See sites.py.
 
 A run is stopped, and resumes from whole, old, torn or missing checkpoints. Then one or two sites are killed, and return together.
+Under DiLoCo most runs then go on, until each site leaves its loop in a way and at an iteration of its own, and calls finish().
 It draws a tenth as many runs as --loops says.
 """
 
@@ -15,6 +16,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENT, SITES
+from exits import WAYS, for_each
 from sites import ddp, loss_on, sites  # noqa: F401
 from test_diloco import FRAGMENTS, network
 
@@ -22,6 +24,7 @@ import braid.torch
 
 ROUND, ROUNDS = 3, 24  # under Elastic each iteration is a step
 COUNT = ROUND * ROUNDS
+LONGER = COUNT + 3 * ROUND  # the iterations of a run whose sites leave their loops
 SLACK = 8  # seconds: a short timeout or grace, which no healthy site may miss
 AHEAD_BY_THE_DELAY = 156, 159  # seeds in which two sites replay a round that the third is still training in
 BASE_RATE, DECAY = 0.02, 0.98
@@ -45,6 +48,7 @@ class Plan:
     leave_at: int
     min_sites: int
     pause: float  # seconds that a round takes while a site is away
+    exits: dict  # by site, how it leaves DiLoCo's loop, and after how many iterations
 
 
 def draw(seed):
@@ -65,9 +69,10 @@ def draw(seed):
     fragments, delay = rng.randint(1, 2), rng.randint(0, ROUND)
     keep = 0.5 if delay == ROUND * fragments else rng.choice([0, 0.5])
     leave_at = rng.randrange(4 * ROUND, 6 * ROUND)
-    return Plan(
-        is_diloco, hosts, fragments, delay, keep, options, saved, leavers, leave_at, min_sites, 1.25 * SLACK if is_long else 1.5
-    )
+    ends = rng.choice([[], [LONGER], [rng.randint(COUNT, LONGER)], range(COUNT, LONGER + 2), range(COUNT, LONGER + 2)])
+    exits = {site: (rng.choice(WAYS), rng.choice(ends)) for site in SITES if ends and is_diloco}
+    pause = 1.25 * SLACK if is_long else 1.5
+    return Plan(is_diloco, hosts, fragments, delay, keep, options, saved, leavers, leave_at, min_sites, pause, exits)
 
 
 class Life:
@@ -114,10 +119,16 @@ def under_diloco(rank, plan, number):
     settings = {"inner_steps": ROUND * plan.fragments, "fragments": plan.fragments, "delay": plan.delay, "keep": plan.keep}
     diloco = braid.torch.DiLoCo(life.model, min_sites=plan.min_sites, schedule=life.schedule, options=plan.options, **settings)
     life.load(diloco)
-    for iteration in diloco.iterations(COUNT if number else 4 * ROUND):
+
+    def train(iteration):
         life.begin(iteration)
         loss_on(life.model, iteration, diloco.rank).backward()
         life.end(iteration, diloco.members, diloco)
+
+    how, end = plan.exits.get(rank.site, ("break", LONGER))
+    for_each(how, diloco.iterations((LONGER if plan.exits else COUNT) if number else 4 * ROUND), end - 1, train)
+    if plan.exits:
+        diloco.finish()
     return flat(life.model), diloco.members
 
 
@@ -151,6 +162,10 @@ def elastic_alone(plan, members):
     return flat(model)
 
 
+def end_of(plan, site):
+    return min(plan.exits[site][1], LONGER) if plan.exits else COUNT
+
+
 def diloco_alone(plan, members, logs):
     """``members`` are by round. A site begins a life with the common model, unless its checkpoint is of the newest round."""
     common, own = network().double(), {site: network().double() for site in SITES}
@@ -159,29 +174,43 @@ def diloco_alone(plan, members, logs):
     resumed = (max(map(max, plan.saved.values())) - 1) // ROUND * ROUND
     goes_on = {site: saved[0] for site, saved in plan.saved.items() if min(saved) == max(saved) > resumed}
     assert {site: min(logs[site, 1]) for site in SITES} == dict.fromkeys(SITES, resumed) | goes_on
-    for number, start in enumerate(range(0, COUNT, ROUND)):
-        end, sent = start + ROUND, {}
-        names = list(weights) if end == COUNT or plan.fragments == 1 else FRAGMENTS[number % 2]
+    count, stop = LONGER if plan.exits else COUNT, max(end_of(plan, site) for site in SITES)
+    work = {site: dict.fromkeys(weights, 0) for site in SITES}  # the iterations in each move
+    for number, start in enumerate(range(0, count, ROUND)):
+        is_last = start + ROUND == count or stop <= start + ROUND - plan.delay
+        end, sent = max(start, stop) if is_last else start + ROUND, {}
+        due = end if is_last else end - plan.delay
+        names = list(weights) if is_last or plan.fragments == 1 else FRAGMENTS[number % 2]
         for site, model in own.items():
             trained = {*range(goes_on.get(site, resumed)), *logs[site, 1], *logs[site, 2]}
             is_new = (start == resumed and site not in goes_on) or start == min(logs[site, 2], default=None)
             if is_new:
                 model.load_state_dict(common.state_dict())
-            send = max(end - plan.delay * (end < COUNT), goes_on.get(site, 0) * (start == resumed))
+                work[site] = dict.fromkeys(weights, 0)
+            send = max(due, goes_on.get(site, 0) * (start == resumed))
+            before, beside = len(trained & {*range(start, due)}), len(trained & {*range(due, end)})
             for iteration in range(start, end + 1):
                 if iteration == send and site in members.get(number, SITES):
-                    assert trained >= set(range(start, send)), f"{site} was in round {number}, and had not trained it"
-                    if send > start or not is_new:
-                        sent[site] = {name: model.get_parameter(name).detach().clone() for name in names}
+                    owed = set(range(start, min(send, end_of(plan, site))))
+                    assert trained >= owed, f"{site} was in round {number}, and had not trained it"
+                    sent[site] = {name: (model.get_parameter(name).detach().clone(), work[site][name] + before) for name in names}
                 if iteration < end and iteration in trained:
                     learn(model, iteration, [site], plan)
+            work[site] = {name: plan.keep * beside if name in names else n + before + beside for name, n in work[site].items()}
         outer.zero_grad()
         for name in names:
-            weights[name].grad = weights[name].detach() - torch.stack([each[name] for each in sent.values()]).mean(0)
+            moves = [(weights[name].detach() - weight, done) for weight, done in (each[name] for each in sent.values()) if done]
+            if moves:
+                lengths, counts = zip(*moves)
+                weights[name].grad = sum(lengths) / sum(counts) * max(counts)
+            elif number == 0:
+                weights[name].grad = torch.zeros_like(weights[name])
         outer.step()
         for model in own.values():
             for name in names:
                 model.get_parameter(name).data.lerp_(weights[name].detach(), 1 - plan.keep)
+        if is_last:
+            break
     return flat(common)
 
 
@@ -209,9 +238,10 @@ def test_a_drawn_run_matches_one_process(sites, seed):
     healthy = set(SITES) - set(plan.leavers)
     members = logs[min(healthy), 1]
     if plan.is_diloco:
-        members = {iteration // ROUND - 1: seen for iteration, seen in members.items() if seen} | {ROUNDS - 1: last_members}
+        members = {iteration // ROUND - 1: seen for iteration, seen in members.items() if seen}
+        members |= dict.fromkeys(range(max(members) + 1, LONGER // ROUND), last_members)
     assert all(healthy <= set(seen) for seen in members.values()), "a healthy site was left out"
-    assert all(list(logs[site, 1]) == list(range(min(logs[site, 1]), COUNT)) for site in healthy)
+    assert all(list(logs[site, 1]) == list(range(min(logs[site, 1]), end_of(plan, site))) for site in healthy)
     assert weights == pytest.approx(
         diloco_alone(plan, members, logs) if plan.is_diloco else elastic_alone(plan, members), abs=1e-6
     )

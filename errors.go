@@ -13,7 +13,7 @@ import (
 var (
 	// ErrJobLost means that so many hosts restarted, or relays lost their disks, that nobody can tell
 	// how the last step ended. docs/promises.md says how many. The job must start again from a checkpoint. It is also the end
-	// of an elastic job that was founded beside an older one of the same name, or by sites with different states.
+	// of an elastic job that all its members have left, or that was founded beside an older one of the same name, or by sites with different states.
 	ErrJobLost = commit.ErrLost
 	// ErrJobEnded is the case of [ErrJobLost] in which nothing went wrong: the members of an elastic job
 	// had said that it was [Finished] before they left. This site was not among them, and lacks their last state.

@@ -122,3 +122,24 @@ func TestALateFounderReplaysNoStepOnAnotherState(t *testing.T) {
 		})
 	}
 }
+
+func TestASiteThatWasAwayIsToldOfTheRefusal(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		away := s.boot(2, 0)
+		jobs, groups := s.joinAll(JobConfig{MinSites: 1}, s.boot(0, 0), s.boot(1, 0), away)
+		s.commitOnce(jobs...)
+		plug := away.unplug()
+		together(2, func(i int) {
+			groups[i].ShareStateAfter(1, []byte{byte(i)})
+			if err := (founder{}).train(s, jobs[i], groups[i], 40); !errors.Is(err, ErrJobLost) {
+				s.Errorf("founder %d got %v", i, err)
+			}
+		})
+		time.Sleep(5 * time.Second)
+		plug()
+		_ = groups[2].AllReduce(s.within(time.Minute), make([]byte, 8), make([]byte, 8), I64, Sum) // it is excluded
+		if _, err := jobs[2].CatchUp(s.within(5 * time.Minute)); !errors.Is(err, ErrJobLost) || !strings.Contains(err.Error(), "different states") {
+			s.Errorf("the site that was away got %v", err)
+		}
+	})
+}

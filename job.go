@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -326,7 +327,9 @@ func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
 		if j.closed {
 			failure = net.ErrClosed
 		} else if !try(now) {
-			failure = j.core.Ledger().Err()
+			if failure = j.core.Ledger().Err(); failure != nil {
+				failure = cmp.Or(j.checkFoundersLocked(), failure)
+			}
 			return failure != nil
 		}
 		return true

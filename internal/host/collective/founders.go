@@ -73,7 +73,21 @@ type comparison struct {
 func (e *Elastic) SkipFounderCheck() { e.founders.skipped, e.founders.others = true, 0 }
 
 // FoundersRefusal says why the job must take no more steps, if its founders may have begun with different states.
-func (e *Elastic) FoundersRefusal() string { return e.founders.refusal }
+// A site that was away reads that from the job's last record.
+func (e *Elastic) FoundersRefusal() string {
+	if e.founders.refusal == "" && e.ledger.Err() == commit.ErrLost {
+		for _, fault := range e.ledger.LastAborts() {
+			if refusesFounders(fault) {
+				return fault.Detail
+			}
+		}
+	}
+	return e.founders.refusal
+}
+
+func refusesFounders(f commit.Fault) bool {
+	return f.Cause == commit.Mismatch && strings.HasPrefix(f.Detail, refusalPrefix)
+}
 
 // noteFounders is told of every step that has ended.
 func (e *Elastic) noteFounders(s *Step) {
@@ -81,7 +95,7 @@ func (e *Elastic) noteFounders(s *Step) {
 	if s.outcome.Committed && e.applied == 1 && !f.skipped {
 		f.others = s.members &^ mesh.SetOf(e.job.engine.transport.Self().Site)
 	}
-	if fault.Cause == commit.Mismatch && strings.HasPrefix(fault.Detail, refusalPrefix) {
+	if refusesFounders(fault) {
 		f.refusal = fault.Detail
 	}
 }

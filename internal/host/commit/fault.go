@@ -11,7 +11,7 @@ import (
 
 // Errors that end a member for good.
 var (
-	ErrLost           = errors.New("job is lost: too many of its hosts or relays restarted to tell how the last step ended")
+	ErrLost           = errors.New("job is lost: too many of its hosts have left it or restarted, or too many relays have, for it to go on; the log of a host that left says why")
 	ErrSettings       = errors.New("hosts of the job were given different settings")
 	ErrCodec          = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
 	ErrKind           = fmt.Errorf("%w: some have MinSites, and some have not", ErrSettings)

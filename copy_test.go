@@ -246,7 +246,7 @@ func TestADisplacedSenderDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
 			if text, _ := os.ReadFile(in + "/run/f"); string(text) != later {
 				s.Errorf("%q: the later file was replaced", names)
 			}
-			if left, _ := filepath.Glob(filepath.Dir(in+"/"+names[0]) + "/.braid-*"); left != nil {
+			if left, _ := filepath.Glob(filepath.Dir(in+"/"+names[0]) + "/.braid-[^o]*"); left != nil {
 				s.Errorf("%q: %q is left", names, left)
 			}
 		})

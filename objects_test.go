@@ -186,7 +186,7 @@ func (s *stage) holds(folder string, want files) {
 	s.Helper()
 	got := files{}
 	s.succeeds(fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() && !strings.Contains(name, ".braid-order-") {
 			text, _ := os.ReadFile(filepath.Join(folder, name))
 			got[name] = string(text)
 		}

@@ -14,6 +14,10 @@ from conftest import PATIENT, SITES, eventually
 import braid
 
 
+def is_data(file):
+    return file.is_file() and not file.parent.name.startswith(".braid-order-")
+
+
 def test_subscribers_get_the_latest_version_whole(lab):
     agents = [lab.env(site)["BRAID_AGENT"] for site in SITES]
     own, *far = (braid.subscribe(SITES[0], "weights", agent=agent) for agent in agents)
@@ -79,7 +83,7 @@ def test_cp_with_an_agent_and_without(bare_lab, tmp_path):
         assert cp(1, f"{SITES[1]}:models/renamed", "--config", lab.env(SITES[0], 1)["BRAID_CONFIG"])[1] == 0
         errors, status = cp(0, f"{SITES[1]}:modles", "--socket", Path(sockets, SITES[0]))
         assert status == 1 and 'no folder named "modles", only ["models"]' in errors
-    copies = {str(file.relative_to(tmp_path)): file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
+    copies = {str(file.relative_to(tmp_path)): file.read_bytes() for file in tmp_path.rglob("*") if is_data(file)}
     assert copies == dict.fromkeys(["model.pt", f"{SITES[1]}/renamed", *(f"{site}/run/model.pt" for site in SITES[1:])], data)
 
 
@@ -131,7 +135,7 @@ def test_cp_sends_the_file_that_the_shell_would_open(ends, tmp_path):
     (tmp_path / "secret").rename(tmp_path / "store/secret")
     assert "store/secret: no such file" in errors_of(cp("store", to))
     assert "must be UTF-8" in errors_of(cp("runs/config", to.encode() + b"caf\xe9"))
-    got = {str(file.relative_to(tmp_path / "in")): file.read_text() for file in (tmp_path / "in").rglob("*") if file.is_file()}
+    got = {str(file.relative_to(tmp_path / "in")): file.read_text() for file in (tmp_path / "in").rglob("*") if is_data(file)}
     config = "store/run/config"
     assert got == {"config": config, "run/config": config, "run/step/key": "private/key", "run/step/weights": "private/weights"}
 

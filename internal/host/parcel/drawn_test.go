@@ -128,7 +128,7 @@ func (b *bench) judge(outcome error) {
 	must(0, Recover(b.Context(), b.root))
 	whole("after a restart", false)
 	outcome = b.copy(nil)
-	if left := must(filepath.Glob(b.target + "/.braid-*")); outcome != nil || len(left) > 0 {
+	if left := must(filepath.Glob(b.target + "/.braid-[^o]*")); outcome != nil || len(left) > 0 {
 		b.Fatalf("the next try gave %v, and left %q", outcome, left)
 	}
 	whole("after the next try", false)

@@ -98,14 +98,14 @@ func (t Tree) Write(folder string) (err error) {
 
 var unfinished = regexp.MustCompile(`^\.braid-(partial|merging)-[^/]*$`)
 
-// Read returns what a folder holds, but for what unfinished copies keep at its top.
+// Read returns what a folder holds, but for what unfinished copies keep at its top, and the records of the order of copies.
 func Read(folder string) (Tree, error) {
 	t := Tree{}
 	return t, filepath.Walk(folder, func(at string, info fs.FileInfo, err error) error {
 		name, _ := filepath.Rel(folder, at)
 		switch {
 		case err != nil || name == ".":
-		case unfinished.MatchString(name) && info.IsDir():
+		case (unfinished.MatchString(name) || strings.HasPrefix(info.Name(), ".braid-order-")) && info.IsDir():
 			return filepath.SkipDir
 		case unfinished.MatchString(name):
 		case info.IsDir():

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/host/parcel"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -41,13 +42,15 @@ type CopyOptions struct {
 // synced to its disk. Otherwise its error names each target that may have none, and why; the others have theirs.
 //
 // A file appears whole or not at all, and replaces one of its name. So does a new folder. A folder that exists gets all the files or none, and keeps its others.
+// It never replaces a file of a copy that was started later, and fails instead.
 // A copy that is cut short resumes from what its targets hold, in this call or a later one.
 func (e *Endpoint) Copy(ctx context.Context, fsys fs.FS, name string, targets []Target, options CopyOptions) error {
+	sent := e.objects.starts.Begin(ctx)
 	source, err := parcel.List(ctx, fsys, name)
 	if err != nil {
 		return fmt.Errorf("copy: %w", err)
 	}
-	c := copying{endpoint: e, patience: cmp.Or(options.Patience, objectPatience)}
+	c := copying{endpoint: e, sent: sent, patience: cmp.Or(options.Patience, objectPatience)}
 	e.driver.Do(func(time.Time) {
 		c.hosts, err = e.resolveTargets(targets)
 		if err == nil {
@@ -115,6 +118,7 @@ func (e *Endpoint) resolveTargets(targets []Target) (hosts []mesh.Host, err erro
 type copying struct {
 	invitation
 	endpoint *Endpoint
+	sent     onset.Sent
 	object   *transfer.Object
 	hosts    []mesh.Host
 	over     context.Context
@@ -130,7 +134,7 @@ func (c *copying) deliver(ctx context.Context, host Addr, to string, progress fu
 	silence := time.AfterFunc(c.patience, func() { cancel(errSilent) })
 	defer silence.Stop()
 	i := c.invitation
-	i.To = to
+	i.To, i.Start = to, c.sent.Start
 	for refused := false; ; rest(ctx, redialEvery) {
 		err := c.try(ctx, host, &i, func(held int64) {
 			refused = false
@@ -162,6 +166,7 @@ func (c *copying) try(ctx context.Context, host Addr, next *invitation, progress
 	}
 	stop := context.AfterFunc(ctx, conn.Abort)
 	t, i := newTalk(conn, 0), *next
+	i.Age = c.sent.Age()
 	inviting, invited := context.WithCancel(ctx)
 	go func() { // reports come while a long list crosses
 		defer invited()
@@ -182,16 +187,18 @@ func (c *copying) try(ctx context.Context, host Addr, next *invitation, progress
 		case r.StalledMS > c.patience.Milliseconds():
 			return fmt.Errorf("its disk has not answered for %v, or it can open no more files: %w", c.patience, os.ErrDeadlineExceeded)
 		case r.Holder != 0:
-			next.Files.Holder, next.Files.Found = r.Holder, r.Found
-			continue
+			next.Files.Holder = r.Holder
 		case r.Resumed:
 			c.endpoint.driver.Do(func(time.Time) { c.object.Skim() })
 		}
-		progress(r.Held)
-		if r.Ready && ctx.Err() == nil {
-			t.say(true)
-		} else if inviting.Err() != nil {
-			t.say(nil) // a sign of life
+		if r.Holder == 0 {
+			progress(r.Held)
+		}
+		if r.Start != nil {
+			next.Start = r.Start
+		}
+		if r.Start != nil || inviting.Err() != nil { // it is a sign of life too
+			t.say(rejoinder{r.Clock, c.sent.Age(), r.Ready && ctx.Err() == nil})
 		}
 	}
 }

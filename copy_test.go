@@ -14,7 +14,6 @@ import (
 	"testing/fstest"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -254,7 +253,6 @@ func TestADisplacedSenderDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
 }
 
 func TestASenderThatWasNeverAnsweredDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
-	known.Issue(t, "unanswered-copy-begins-anew", "the later file was replaced")
 	overtakeAnUnansweredCopy(t, true)
 }
 

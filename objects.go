@@ -8,10 +8,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/host/parcel"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -37,9 +37,10 @@ const (
 type objects struct {
 	changed   broadcast
 	published map[string]*publication
-	waiting   map[*talk]string // subscribers, and for which name
-	landing   map[*talk]string // copies that are coming, and to which path
-	arrivals  []*arrival       // the latest copies that have begun to come, oldest first
+	waiting   map[*talk]string     // subscribers, and for which name
+	landing   map[*talk]string     // copies that are coming, and to which path
+	starts    *onset.Receiver      // it has this host's clock for the copies that it sends, too
+	swept     map[string]time.Time // by folder of histories
 }
 
 type invitation struct {
@@ -52,18 +53,28 @@ type invitation struct {
 
 	To       string          `json:"to,omitempty"`
 	Files    parcel.Manifest `json:"files,omitzero"`
-	Confirms bool            `json:"confirms,omitempty"` // the origin answers a report that is Ready with true
+	Confirms bool            `json:"confirms,omitempty"` // the origin answers each report
+	Start    onset.Start     `json:"start,omitempty"`    // with what this receiver has reported in earlier tries
+	Age      onset.Age       `json:"age,omitzero"`
+}
+
+// rejoinder is what a copy's origin answers to a report.
+type rejoinder struct {
+	Clock time.Duration `json:"clock"` // the report's
+	Age   onset.Age     `json:"age"`
+	Ready bool          `json:"ready,omitempty"` // so was the report, and the origin still wants the copy
 }
 
 type report struct {
-	Held      int64  `json:"held"`
-	Resumed   bool   `json:"resumed,omitempty"`
-	Holder    uint64 `json:"holder,omitempty"`     // see parcel.Manifest
-	Found     uint64 `json:"found,omitempty"`      // likewise; it comes with Holder
-	StalledMS int64  `json:"stalled_ms,omitempty"` // how long its disk has hung
-	Ready     bool   `json:"ready,omitempty"`      // to give the copy its name
-	Done      bool   `json:"done,omitempty"`
-	Error     string `json:"error,omitempty"`
+	Held      int64         `json:"held"`
+	Resumed   bool          `json:"resumed,omitempty"`
+	Holder    uint64        `json:"holder,omitempty"`     // see parcel.Manifest
+	Clock     time.Duration `json:"clock,omitempty"`      // what a copy's receiver reads on its own
+	Start     onset.Start   `json:"start,omitempty"`      // all that it knows of that copy's
+	StalledMS int64         `json:"stalled_ms,omitempty"` // how long its disk has hung
+	Ready     bool          `json:"ready,omitempty"`      // to give the copy its name
+	Done      bool          `json:"done,omitempty"`
+	Error     string        `json:"error,omitempty"`
 }
 
 // talk is one end of such a stream.
@@ -77,17 +88,18 @@ type talk struct {
 	// For a receiver's next report.
 	object  atomic.Pointer[transfer.Object]
 	resumed atomic.Bool
+	arrival atomic.Pointer[onset.Arrival] // only for a copy
 	disk    parcel.Watch
 
 	committing atomic.Bool // a receiver is giving a copy its name
 
 	// What a receiver has heard since the invitation.
 	unanswered atomic.Int64  // reports since the origin last spoke
-	confirmed  chan struct{} // closed once the origin has answered Ready
+	confirmed  chan struct{} // the origin has answered Ready
 }
 
 func newTalk(c *Conn, patience time.Duration) *talk {
-	t := &talk{Conn: c, peer: c.stream.Peer(), patience: patience, confirmed: make(chan struct{})}
+	t := &talk{Conn: c, peer: c.stream.Peer(), patience: patience, confirmed: make(chan struct{}, 1)}
 	t.limit.R, t.decoder = t, json.NewDecoder(&t.limit)
 	return t
 }
@@ -126,7 +138,8 @@ func serveTalks(l *Listener, serve func(*talk)) {
 func (e *Endpoint) serveObjects() {
 	l := &Listener{endpoint: e, addr: e.Addr()}
 	e.driver.Do(func(time.Time) {
-		e.objects = objects{published: map[string]*publication{}, waiting: map[*talk]string{}, landing: map[*talk]string{}}
+		e.objects = objects{published: map[string]*publication{}, waiting: map[*talk]string{}, landing: map[*talk]string{},
+			starts: onset.NewReceiver(onset.SinceBoot(l.addr.String())), swept: map[string]time.Time{}}
 		e.core.Collectives.Transfers().Offload = e.offload
 		l.listener = e.core.Streams.ListenOwn()
 		l.listener.Notify = l.changed.send
@@ -197,12 +210,14 @@ func peersOf(h mesh.Host, receivers []mesh.Host) (peers []mesh.Host) {
 // heed has a receiver listen to all that follows the invitation. The result ends when the origin hangs up.
 func (t *talk) heed(ctx context.Context) context.Context {
 	ctx, cancel := context.WithCancelCause(ctx)
-	confirm := sync.OnceFunc(func() { close(t.confirmed) })
 	go func() {
-		for yes := false; t.hear(&yes, maxReport) == nil; {
+		for r := (rejoinder{}); t.hear(&r, maxReport) == nil; r = (rejoinder{}) {
 			t.unanswered.Store(0)
-			if yes {
-				confirm()
+			if a := t.arrival.Load(); a != nil && r.Clock != 0 {
+				a.Narrow(r.Clock, r.Age)
+			}
+			if r.Ready && len(t.confirmed) == 0 {
+				t.confirmed <- struct{}{}
 			}
 		}
 		cancel(transfer.ErrWithdrawn)
@@ -218,8 +233,16 @@ func (t *talk) keepReporting(ctx context.Context) {
 			t.endpoint.driver.Do(func(time.Time) { r.Held = int64(o.Held()) })
 		}
 		t.unanswered.Add(1)
-		t.say(r)
+		t.ask(r)
 	}
+}
+
+// ask says a report. For a copy, its answer will narrow down the start.
+func (t *talk) ask(r report) {
+	if a := t.arrival.Load(); a != nil {
+		r.Clock, r.Start = t.endpoint.objects.starts.Now(), a.Mark().Start
+	}
+	t.say(r)
 }
 
 // rest reports false if ctx ends first.

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -27,7 +28,15 @@ func (s *stage) bootForObjects(site mesh.Site) *actor {
 	a.log = slog.New(slog.DiscardHandler)
 	a.node = new(config.Node)
 	a.serveObjects()
+	a.setClock("first boot", time.Unix(int64(site)*1e6, 0), 0)
 	return a
+}
+
+// setClock gives a host clocks that follow the stage's time. Its wall clock is wrong by so much.
+func (a *actor) setClock(boot string, booted time.Time, wrong time.Duration) {
+	host := fmt.Sprint(a.core.Self())
+	a.objects.starts = onset.NewReceiver(onset.Clock{Host: host, Name: host + boot,
+		Now: func() time.Duration { return time.Since(booted) }, Wall: func() time.Time { return time.Now().Add(wrong) }})
 }
 
 func (s *stage) succeeds(err error) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/host/parcel"
 	"github.com/braid-net/braid/internal/host/transfer"
 )
@@ -21,6 +22,9 @@ const yieldAfter = parcel.LockPatience * 3 / 5
 
 // commitPatience is how long a closing endpoint waits for a disk that hangs amid a copy's renames.
 const commitPatience = 10 * time.Second
+
+// orderTries is how often a copy's age is asked for, before it fails because a rival may have been started later. An outage can spoil any one answer.
+const orderTries = 10
 
 // diskFault is nil but in tests, where it comes before each of a receiver's operations on its disk.
 var diskFault func() error
@@ -35,6 +39,7 @@ type Folder struct {
 // Offer receives copies into some folders, until the result is closed. Copies that have begun then go on. It takes stream port 3.
 // With no folders, it tells senders at once that there are none.
 func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
+	var offers parcel.Offers
 	for n, f := range folders {
 		if strings.Trim(f.Name, ".") == "" || strings.Contains(f.Name, "/") || slices.ContainsFunc(folders[:n], func(other Folder) bool { return other.Name == f.Name }) {
 			return nil, fmt.Errorf("offer %q: give each folder a name of its own, with no slash", f.Name)
@@ -47,13 +52,14 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 			e.warnNotUndone(f.Path, err)
 		}
 		root.Close()
+		offers.Add(f.Path)
 	}
 	l, err := e.Listen(copyPort)
 	if err != nil {
 		return nil, err
 	}
 	folders = slices.Clone(folders)
-	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders) })
+	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders, offers) })
 	return l, nil
 }
 
@@ -61,8 +67,9 @@ func (e *Endpoint) warnNotUndone(folder string, err error) {
 	e.log.Warn("a copy that was cut short could not be undone", "folder", folder, "error", err)
 }
 
-func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
+func (e *Endpoint) serveCopy(t *talk, folders []Folder, offers parcel.Offers) {
 	t.disk.Fault = diskFault
+	accepted := e.objects.starts.Now()
 	reporting, stop := context.WithCancel(e.closed)
 	defer stop()
 	go t.keepReporting(reporting)
@@ -75,8 +82,13 @@ func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
 		return
 	}
 	t.unanswered.Store(0)
+	arrival := e.objects.starts.Arrive(i.ID, i.Start, i.Age)
+	if !i.Confirms { // its origin gives no age
+		arrival.Narrow(accepted, i.Age)
+	}
+	t.arrival.Store(arrival)
 	ctx := t.heed(e.closed)
-	if err := t.receiveCopy(ctx, i, folders); err != nil && !interrupted(ctx, err) {
+	if err := t.receiveCopy(ctx, i, folders, offers); err != nil && !interrupted(ctx, err) {
 		t.say(report{Error: err.Error()})
 		e.log.Warn("a copy failed", "from", t.remote, "to", i.To, "error", err)
 		<-ctx.Done()
@@ -106,14 +118,19 @@ func openOffered(folders []Folder, name, site string) (*os.Root, error) {
 	return nil, fmt.Errorf("it offers %s no folder named %q, only %q", site, name, others)
 }
 
-func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) error {
+func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder, offers parcel.Offers) error {
 	name, within, _ := strings.Cut(i.To, "/")
-	var root *os.Root
+	var root, top *os.Root
 	var destination string
 	err := t.disk.Do(func() (err error) {
 		root, err = openOffered(folders, name, t.remote.Site)
-		if err == nil {
-			destination = parcel.Resolve(root, within)
+		if err != nil {
+			return err
+		}
+		destination = parcel.Resolve(root, within)
+		top, err = offers.OpenOutermost(root)
+		if err != nil {
+			root.Close()
 		}
 		return err
 	})
@@ -121,6 +138,7 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		return err
 	}
 	defer root.Close()
+	defer top.Close()
 	e := t.endpoint
 	t.disk.Warn = func(err error) { e.warnNotUndone(root.Name(), err) }
 	claiming, claimed := context.WithCancel(ctx)
@@ -131,13 +149,10 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		return err
 	}
 	defer landing.Close()
-	t.say(report{Holder: landing.Holder, Found: landing.Found})
-	own := newArrival(i, destination)
-	e.driver.Do(func(time.Time) { e.objects.landing[t], own = destination, e.objects.arrive(own) })
+	t.ask(report{Holder: landing.Holder})
+	e.driver.Do(func(time.Time) { e.objects.landing[t] = destination })
 	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
-	landing.Forgotten = own.forgotten
-	landing.Guard = func(commit func() error) error { return e.commitInOrder(own, within, commit) }
-	if err := own.check(within); err != nil {
+	if err := landing.KeepOrder(top, t.arrival.Load()); err != nil {
 		landing.Discard()
 		return err
 	}
@@ -184,6 +199,7 @@ func (t *talk) fill(ctx context.Context, i invitation, landing *parcel.Landing) 
 	if err == nil {
 		t.say(report{Done: true})
 		t.endpoint.log.Info("received a copy", "from", t.remote, "to", i.To, "bytes", i.Size)
+		t.endpoint.sweep(landing.Histories)
 		<-ctx.Done()
 	}
 	release()
@@ -203,14 +219,29 @@ func (t *talk) commit(ctx context.Context, i invitation, landing *parcel.Landing
 	if err := landing.Verify(ctx, digest); err != nil {
 		return err
 	}
-	if i.Confirms {
-		t.say(report{Held: int64(i.Size), Ready: true})
-		select {
-		case <-t.confirmed:
-		case <-ctx.Done():
+	for try := 1; ; try++ {
+		if i.Confirms {
+			t.ask(report{Held: int64(i.Size), Ready: true})
+			select {
+			case <-t.confirmed:
+			case <-ctx.Done():
+			}
+		}
+		t.committing.Store(true)
+		err := landing.Commit(ctx)
+		t.committing.Store(false)
+		if !errors.Is(err, onset.ErrUnordered) || try == orderTries || !rest(ctx, reportEvery) {
+			return err
 		}
 	}
-	t.committing.Store(true)
-	defer t.committing.Store(false)
-	return landing.Commit(ctx)
+}
+
+// sweep clears a folder of needless histories, now and then. Close does not wait for it, since its disk may hang.
+func (e *Endpoint) sweep(histories string) {
+	e.driver.Do(func(now time.Time) {
+		if now.Sub(e.objects.swept[histories]) > parcel.SweepAfter {
+			e.objects.swept[histories] = now
+			go parcel.Sweep(e.closed, histories)
+		}
+	})
 }

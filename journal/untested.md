@@ -2,7 +2,6 @@
 
 | Bug | Why it has none |
 | --- | --- |
-| A copy that is started during an outage replaces a later one | No test was written. An independent check showed it on real processes. An untried cure is to order copies by an age in each invitation |
 | [A copy onto `rclone mount` is lost](verified-copies.md) | It needs FUSE and rclone. That mount confirms a sync before it uploads, and loses a file after a plain `sync` and `mv` too |
 | A returning DiLoCo site's first moves are shorter | It cost up to 2% of the movement in one measurement. No test was written |
 | A site that is behind at a `break`, or away at the founders' refusal, gets a misleading error | No test was written |

@@ -10,6 +10,7 @@
 | Each claim works in folders of its own, so no result depends on a lock | `parcel/claim.go` |
 | A merge touches only the copy's names, and those never hold old and new files together | `parcel/merge.go` |
 | A merge resolves each folder once, and deletes nothing old until the sender's names are seen to lead to those folders | `parcel/folders.go` |
+| A copy replaces only files of copies that are known to have been started before it | `parcel/order.go`, `onset` |
 | An undo removes only what is still the copy's own, and replaces nothing | `parcel/undo.go` |
 
 ## Cost

@@ -1,5 +1,7 @@
 # A displaced sender came back and replaced a later copy
 
+This fix has been [replaced](unanswered-copy-begins-anew.md).
+
 - **Found by:** reading, in an independent check of the operator's tools.
 - **How it showed:** A sender was cut off, and another's copy to that name succeeded. The first then dialled again, and replaced it.
 - **Cause:** A new stream looked like a new copy.

@@ -1,5 +1,7 @@
 # After a receiver's restart, a displaced sender replaced a later copy
 
+This fix has been [replaced](unanswered-copy-begins-anew.md), since it failed copies that had no rival.
+
 - **Found by:** reading what [an earlier fix](displaced-sender-replaces-a-later-copy.md) had left.
 - **How it showed:** A sender was cut off midway, and another's copy to that name was confirmed. The receiver restarted. The first sender came back and replaced the confirmed file. Both exited with 0.
 - **Cause:** Only the receiver's memory said which copies had been overtaken. We had excused that because the two calls overlap, but people delete a source once its copy is confirmed.

@@ -6,20 +6,15 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-
-	"github.com/zeebo/xxh3"
 )
 
-// noFiles is what checkFit finds if no file has any of the copy's names. It is not 0, which stands for a first try.
-const noFiles uint64 = 1
-
-// checkFit says why the place cannot take the copy, or returns a hash of the identities of the files that it would replace. It follows no link.
-func (l *Landing) checkFit() (uint64, error) {
+// checkFit says why the place cannot take the copy, or notes which of its entries are there already. It follows no link.
+func (l *Landing) checkFit() error {
 	home, err := l.statFolder(".")
 	if err != nil {
-		return 0, err
+		return err
 	}
-	found := noFiles
+	l.found = nil
 	exists := map[string]bool{} // the copy's folders that are there already
 	for i, e := range l.Entries {
 		if i > 0 && !exists[path.Dir(e.Path)] {
@@ -29,45 +24,29 @@ func (l *Landing) checkFit() (uint64, error) {
 		info, err := l.look(name)
 		switch {
 		case err != nil:
-			return 0, l.blame(i, err)
+			return l.blame(i, err)
 		case info != nil && !e.Mode.IsDir() && (info.IsDir() || l.isLinkToFolder(info, shown)):
-			return 0, fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
+			return fmt.Errorf("%s is a folder there; to copy into a folder, end the destination with a slash", shown)
 		case info == nil:
 			continue
 		case !e.Mode.IsDir():
-			found += xxh3.HashStringSeed(e.Path, identity(info))
+			l.found = append(l.found, e)
 			continue
 		case info.Mode().Type() == fs.ModeSymlink:
-			return 0, fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
+			return fmt.Errorf("%s is a link there, and a folder cannot replace it; remove the link, or name the folder that it leads to", shown)
 		case !info.IsDir():
-			return 0, fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
+			return fmt.Errorf("%s is a file there, and a folder cannot replace it", shown)
 		}
 		folder, err := l.statFolder(name)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		if folder.Mnt_id != home.Mnt_id || folder.Dev_major != home.Dev_major || folder.Dev_minor != home.Dev_minor {
-			return 0, fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
+			return fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
 		}
-		exists[e.Path] = true
+		exists[e.Path], l.found = true, append(l.found, e)
 	}
-	return found, nil
-}
-
-// checkNoneLost fails if a forgotten copy would replace files other than those that it found at first.
-// They may hold the copy's own bytes, since a receiver can die between its commit and its answer.
-func (l *Landing) checkNoneLost(ctx context.Context, found uint64) error {
-	if !l.Forgotten || found == l.Found || found == noFiles {
-		return nil
-	}
-	err := l.checkWhole(l.name)
-	if err == nil {
-		err = l.verify(ctx, l.name, l.digest)
-	}
-	if err == nil || IsShortage(err) {
-		return err
-	}
-	return fmt.Errorf("another copy or program has written to %s since this one began, and the receiver no longer knows which came first", l.to)
+	return nil
 }
 
 func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
@@ -79,34 +58,34 @@ func (l *Landing) isLinkToFolder(info fs.FileInfo, name string) bool {
 
 // Commit gives a copy that has been verified its name, and syncs that. Once it has begun to, it no longer heeds ctx.
 func (l *Landing) Commit(ctx context.Context) error {
-	commit := func() error {
+	err := l.inTurn(ctx, func() error {
 		if err := l.checkPlace(); err != nil {
 			return err
 		}
-		if !l.inPlace {
-			return l.place(ctx)
+		if l.inPlace {
+			return l.inOrder(l.leave)
 		}
-		if err := l.syncWay(); err != nil || l.isSource() {
-			return cmp.Or(err, l.checkPlace())
+		if err := cmp.Or(l.checkLock(), l.checkFit()); err != nil {
+			return err
 		}
-		return changed(l.to)
-	}
-	err := l.inTurn(ctx, func() error { return l.Guard(commit) })
+		return l.inOrder(func() error { return l.place(ctx) })
+	})
 	if err == nil {
 		l.Discard()
 	}
 	return err
 }
 
+// leave commits a copy whose destination is its source.
+func (l *Landing) leave() error {
+	if err := l.syncWay(); err != nil || l.isSource() {
+		return cmp.Or(err, l.checkPlace())
+	}
+	return changed(l.to)
+}
+
 func (l *Landing) place(ctx context.Context) error {
 	if err := cmp.Or(l.verifyAgain(ctx), l.checkLock()); err != nil {
-		return err
-	}
-	found, err := l.checkFit()
-	if err != nil {
-		return err
-	}
-	if err := l.checkNoneLost(ctx, found); err != nil {
 		return err
 	}
 	m := l.newMerge()
@@ -117,7 +96,7 @@ func (l *Landing) place(ctx context.Context) error {
 	if err := m.checkWay(); err != nil {
 		return err
 	}
-	err = errNeedsMerge
+	err := errNeedsMerge
 	switch {
 	case len(m.renames) == 0:
 		err = cmp.Or(m.syncWay(), m.checkWay())

@@ -167,6 +167,12 @@ func (d disk) list(folder string) (names []string, err error) {
 	return names, err
 }
 
+func (d disk) checkWritable(folder string) error {
+	return d.with(folder, unix.O_DIRECTORY, 0, func(f *os.File) error {
+		return unix.Faccessat(int(f.Fd()), ".", unix.W_OK, unix.AT_EACCESS)
+	})
+}
+
 func (d disk) mkdir(name string, mode fs.FileMode) error {
 	return d.watch.Do(func() error { return d.root.Mkdir(name, mode) })
 }

@@ -37,16 +37,19 @@ const (
 
 // Landing is a copy that is being received. Goroutines may share its ReadAt and WriteAt.
 type Landing struct {
-	// Guard is given the work of Commit, and may refuse it. Meanwhile this process commits nothing else within or around the destination.
-	Guard func(commit func() error) error
-	// Forgotten says that Guard does not know which copies have succeeded since this one began. Commit then goes by Found.
-	Forgotten bool
+	// Histories is the folder in which Commit has recorded the copy's start, after KeepOrder.
+	Histories string
 
 	layout
 	*claim
 	try    string
 	ledger *os.File
 	kept   []transfer.Piece
+	found  []Entry // see checkFit
+
+	// From KeepOrder.
+	top   disk
+	order Order
 
 	// From Verify.
 	digest  transfer.Digest
@@ -56,10 +59,10 @@ type Landing struct {
 
 // Land prepares for a copy to a path within root, which it borrows.
 func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watch) (l *Landing, err error) {
-	if !fs.ValidPath(to) || to == "." || strings.Contains(to, partialPrefix) || strings.Contains(to, mergingPrefix) {
+	if !fs.ValidPath(to) || to == "." || strings.Contains(to, partialPrefix) || strings.Contains(to, mergingPrefix) || slices.ContainsFunc(strings.Split(to, "/"), orderName.MatchString) {
 		return nil, fmt.Errorf("%q is not a path within the folder", to)
 	}
-	l = &Landing{Guard: func(commit func() error) error { return commit() }}
+	l = new(Landing)
 	l.layout, err = layOut(m)
 	if err == nil {
 		l.claim, err = newClaim(ctx, disk{root, watch}, to)
@@ -69,9 +72,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
 	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
-	found, unfit := l.checkFit()
-	l.Found = cmp.Or(l.Found, found)
-	err = cmp.Or(l.checkHolder(alike), unfit)
+	err = cmp.Or(l.checkHolder(alike), l.checkFit())
 	if err == nil {
 		err = l.prepare(ctx, alike)
 	}

@@ -3,7 +3,7 @@
 //
 // Neither end trusts names, times or the cache. The sender reads and lists its source a second time before it gives the digest.
 // The receiver locks the destination (claim.go), reads the copy back from its disk (verify.go), and only then renames it
-// (commit.go). If that takes several renames, they are all made or all undone (merge.go, undo.go).
+// (commit.go), unless a later copy was there first (order.go). If that takes several renames, they are all made or all undone (merge.go, undo.go).
 //
 // It opens a file for each read or write, so it holds no more descriptors than it has callers.
 package parcel
@@ -27,8 +27,6 @@ type Manifest struct {
 	Place   uint64  `json:"place,omitempty"` // tells the source from links to it, on a file system that both ends share
 	// Holder is the identity of the folder that holds the destination. A sender gives back the last that it has heard of, when it tries again.
 	Holder uint64 `json:"holder,omitempty"`
-	// Found is a hash of the identities of the files that had the copy's names when it began. A sender gives that back too.
-	Found uint64 `json:"found,omitempty"`
 }
 
 // Entry is a file or a folder.
@@ -57,6 +55,8 @@ func layOut(m Manifest) (layout, error) {
 			return layout{}, fmt.Errorf("%q cannot be in a list of files", e.Path)
 		case mergingName.MatchString(path.Base(e.Path)):
 			return layout{}, fmt.Errorf("%s belongs to a copy into this folder, which is not finished", e.Path)
+		case orderName.MatchString(path.Base(e.Path)):
+			return layout{}, fmt.Errorf("%s has a name that receivers keep for themselves", e.Path)
 		case e.Size > transfer.MaxObject-end:
 			return layout{}, fmt.Errorf("%q takes the copy past 16 TiB", e.Path)
 		}

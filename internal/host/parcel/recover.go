@@ -58,9 +58,7 @@ func recoverBelow(ctx context.Context, offered disk, folder string, depth int) e
 	if folder != "." && (isReadOnly(failures) || errors.Is(failures, fs.ErrNotExist)) {
 		return nil
 	}
-	descend := depth > 0 && isReadOnly(offered.with(folder, unix.O_DIRECTORY, 0, func(f *os.File) error {
-		return unix.Faccessat(int(f.Fd()), ".", unix.W_OK, unix.AT_EACCESS)
-	}))
+	descend := depth > 0 && isReadOnly(offered.checkWritable(folder))
 	for _, e := range entries {
 		switch name := path.Join(folder, e.Name()); {
 		case mergingName.MatchString(e.Name()) && strings.Contains(e.Name(), pointerSuffix):

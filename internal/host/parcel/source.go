@@ -25,6 +25,8 @@ import (
 var (
 	partialName = regexp.MustCompile(`^` + regexp.QuoteMeta(partialPrefix) + `[0-9a-f]{16}$`)
 	tryName     = regexp.MustCompile(`^` + tryPrefix + `(-[0-9a-f]{16}){0,2}$`)
+	orderName   = regexp.MustCompile(`^` + regexp.QuoteMeta(orderPrefix) + `[0-9]+$`)
+	historyFile = regexp.MustCompile(`^[0-9a-f]{16}(\.new)?$`)
 	mergingName = regexp.MustCompile(`^` + regexp.QuoteMeta(mergingPrefix) + `[0-9a-f]{16}`)
 )
 
@@ -103,7 +105,7 @@ func (s *Source) add(ctx context.Context, within string, link bool) error {
 	s.Entries = append(s.Entries, Entry{Path: within, Mode: info.Mode().Perm() | fs.ModeDir})
 	children, err := readDir(s.fsys, name)
 	for _, child := range children {
-		if err == nil && !(child.IsDir() && isPartial(s.fsys, path.Join(name, child.Name()))) {
+		if err == nil && !(child.IsDir() && isReceivers(s.fsys, path.Join(name, child.Name()))) {
 			err = s.add(ctx, path.Join(within, child.Name()), child.Type() == fs.ModeSymlink)
 		}
 	}
@@ -118,13 +120,17 @@ func readDir(fsys fs.FS, name string) (children []fs.DirEntry, err error) {
 	return children, err
 }
 
-// isPartial reports whether a folder is one in which a Landing builds a copy, and holds nothing else.
-func isPartial(fsys fs.FS, folder string) bool {
-	if !partialName.MatchString(path.Base(folder)) {
+// isReceivers reports whether a folder is one in which a Landing builds a copy or keeps histories, and holds nothing else.
+func isReceivers(fsys fs.FS, folder string) bool {
+	isOrder := orderName.MatchString(path.Base(folder))
+	if !isOrder && !partialName.MatchString(path.Base(folder)) {
 		return false
 	}
 	children, err := readDir(fsys, folder)
 	return ifThere(err) == nil && !slices.ContainsFunc(children, func(child fs.DirEntry) bool {
+		if isOrder {
+			return !historyFile.MatchString(child.Name())
+		}
 		return child.Name() != lockName && !(child.IsDir() && tryName.MatchString(child.Name()))
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/host/onset"
 )
 
 const progressEvery = 200 * time.Millisecond
@@ -24,6 +25,8 @@ type Client struct {
 	*net.UnixConn
 	Site  string   // the agent's
 	Sites []string // all that have hosts
+
+	startedNS int64
 }
 
 // Connect greets the agent at a socket.
@@ -34,6 +37,9 @@ func Connect(ctx context.Context, socket string) (*Client, error) {
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &Client{UnixConn: conn}
+	if started, ok := onset.CommandOf(ctx); ok {
+		c.startedNS = started.UnixNano()
+	}
 	var hello reply
 	err = c.ask(request{ID: helloID, Type: "hello", Version: Version}, nil)
 	if err == nil {
@@ -88,7 +94,7 @@ func (c *Client) Copy(folder, name string, targets []braid.Target, options braid
 	if err := c.giveOpener(opened); err != nil {
 		return err
 	}
-	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name}}
+	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name, StartedNS: c.startedNS}}
 	for _, t := range targets {
 		req.Targets = append(req.Targets, target{t.Host.String(), t.Path})
 	}

@@ -14,15 +14,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/host/onset"
 )
 
 // Versions and copies need no job. Their bytes stay in a file or a folder that the request carries.
 
 type objectRequest struct {
-	Name    string   `json:"name"`
-	Number  uint64   `json:"number"`
-	Size    int64    `json:"size"`
-	Targets []target `json:"targets"`
+	Name      string   `json:"name"`
+	Number    uint64   `json:"number"`
+	Size      int64    `json:"size"`
+	Targets   []target `json:"targets"`
+	StartedNS int64    `json:"started_ns,omitempty"` // a copy's command, in Unix time
 }
 
 type target struct {
@@ -170,11 +172,15 @@ func (r *rank) copy(req request, folder *os.File) (func() (objectReply, error), 
 		defer o.mu.Unlock()
 		held[target], o.progress = bytes, objectReply{Size: size, Held: held}
 	}}
+	ctx := r.ctx
+	if req.StartedNS > 0 {
+		ctx = onset.WithCommand(ctx, time.Unix(0, req.StartedNS))
+	}
 	files := newClientFiles(folder, o.opener)
 	o.opener = nil
 	return func() (objectReply, error) {
 		defer files.close()
-		return objectReply{}, r.agent.endpoint.Copy(r.ctx, files, req.Name, targets, options)
+		return objectReply{}, r.agent.endpoint.Copy(ctx, files, req.Name, targets, options)
 	}, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/run/agent"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -63,6 +64,7 @@ It uses this host's agent, or where none runs, the node file that --config gives
 }
 
 func (o copyOptions) run(cmd *cobra.Command, source string, destinations []string) error {
+	ctx := onset.WithCommand(cmd.Context(), time.Now())
 	if o.patience < 0 {
 		return errors.New("--patience cannot be negative")
 	}
@@ -70,7 +72,7 @@ func (o copyOptions) run(cmd *cobra.Command, source string, destinations []strin
 	if err != nil {
 		return err
 	}
-	c, err := o.open(cmd.Context())
+	c, err := o.open(ctx)
 	if err != nil {
 		return err
 	}

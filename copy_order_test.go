@@ -1,0 +1,146 @@
+package braid
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/onset"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+func (s *stage) startCopy(a *actor, text, name, to string) chan error {
+	outcome, source := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": text}))
+	go func() {
+		outcome <- a.Copy(s.Context(), source, name, targets(to, "c"), CopyOptions{Patience: time.Hour})
+	}()
+	return outcome
+}
+
+func TestACopyThatIsStartedInAnOutageDoesNotReplaceALaterOne(t *testing.T) {
+	for _, laterTo := range []string{"in/run/f", "inner/f"} {
+		perform(t, 3, 1, func(s *stage) {
+			a, b, in := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"run/f": "old"})
+			_, err := s.bootForObjects(2).Offer(Folder{Name: "inner", Path: in + "/run"}, Folder{Name: "in", Path: in})
+			s.succeeds(err)
+			s.split(0)
+			earlier := s.startCopy(a, "earlier", "run", "in")
+			time.Sleep(5 * time.Second)
+			s.succeeds(<-s.startCopy(b, "later", "run/f", laterTo))
+			s.split()
+			s.failsWith(<-earlier, "later")
+			time.Sleep(time.Second)
+			s.holds(in, files{"run/f": "later"})
+		})
+	}
+}
+
+func TestACommandThatWaitedForItsAgentDoesNotReplaceALaterCopy(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		in, command := s.TempDir(), onset.WithCommand(s.Context(), time.Now())
+		s.offering(2, in)
+		time.Sleep(time.Second)
+		s.succeeds(<-s.startCopy(s.bootForObjects(1), "later", "run", "in"))
+		s.failsWith(s.bootForObjects(0).Copy(command, os.DirFS(s.folderOf(files{"run/f": "earlier"})), "run", targets("in", "c"), CopyOptions{}), "later")
+	})
+}
+
+func TestARestartOnlyDelaysACopyThoughAProgramWritesItsName(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		sent, in := files{"f": string(noise(1, 4e6))}, s.folderOf(files{"f": "old"})
+		receiver := s.offering(1, in)
+		s.succeeds(s.bootForObjects(0).Copy(s.Context(), midway(s.folderOf(sent), in, func() {
+			time.AfterFunc(0, receiver.kill)
+			time.AfterFunc(time.Second, func() {
+				s.succeeds(os.WriteFile(in+"/f", []byte("local"), 0o600))
+				s.offering(1, in)
+			})
+		}), "f", targets("in", "b"), CopyOptions{}))
+		s.holds(in, sent)
+	})
+}
+
+// Two sites start copies of one file, alone or in its folder, amid outages and the receiver's restarts and reboots.
+// The senders' wall clocks are wrong, or the receiver's, or neither. The file must be that of the last to start, of those that succeed.
+func TestDrawnCopiesKeepTheOrderOfTheirStarts(t *testing.T) {
+	for seed := *firstCopySeed; seed < *firstCopySeed+*copySeeds; seed++ {
+		t.Run(fmt.Sprint("copy-first=", seed), func(t *testing.T) {
+			perform(t, 3, 1, func(s *stage) { drawRivals(s, rand.New(rand.NewPCG(seed, 5))) })
+		})
+	}
+}
+
+func drawRivals(s *stage, r *rand.Rand) {
+	const neither, ofSenders, ofReceiver = 0, 1, 2
+	wrongClocks, in := r.IntN(3), s.folderOf(files{"run/f": "old"})
+	wrong := func(whose int) time.Duration {
+		if whose != wrongClocks {
+			return 0
+		}
+		return time.Duration(r.IntN(200)-100) * time.Hour
+	}
+	senders := []*actor{s.bootForObjects(0), s.bootForObjects(1)}
+	for _, a := range senders {
+		a.setClock("boot", time.Unix(r.Int64N(1e8), 0), wrong(ofSenders))
+	}
+	var receiver *actor
+	boots, booted := 0, time.Now().Add(-time.Hour)
+	start := func() {
+		receiver = s.bootForObjects(2)
+		receiver.setClock(fmt.Sprint(boots), booted, wrong(ofReceiver))
+		_, err := receiver.Offer(Folder{Name: "in", Path: in})
+		s.succeeds(err)
+	}
+	start()
+	var outcomes []chan error
+	send := func() {
+		name := []string{"run", "run/f"}[r.IntN(2)]
+		outcomes = append(outcomes, s.startCopy(senders[r.IntN(2)], fmt.Sprint(len(outcomes)), name, "in/"+name))
+	}
+	var sent []time.Time
+	for range 12 {
+		switch event := r.IntN(8); {
+		case event < 4 || sent == nil:
+			send()
+			sent = append(sent, time.Now())
+		case event < 6:
+			s.split(mesh.Site(r.IntN(2)))
+		case event == 6:
+			s.split()
+		case receiver == nil:
+			start()
+		default:
+			receiver.kill()
+			receiver = nil
+			if r.IntN(2) == 0 {
+				boots, booted = boots+1, time.Now()
+			}
+		}
+		time.Sleep(time.Millisecond << r.IntN(14))
+	}
+	s.split()
+	if receiver == nil {
+		start()
+	}
+	want := "old"
+	for n, outcome := range outcomes {
+		isClearlyLast := n == len(sent)-1 && (n == 0 || sent[n].Sub(sent[n-1]) > time.Second) && (boots == 0 || wrongClocks == neither)
+		switch err := <-outcome; {
+		case err == nil:
+			want = fmt.Sprint(n)
+		case strings.Contains(err.Error(), "another copy is writing"):
+		case isClearlyLast || !strings.Contains(err.Error(), "later"):
+			s.Errorf("copy %d of %d: %v", n, len(sent), err)
+		}
+	}
+	if got, _ := os.ReadFile(in + "/run/f"); string(got) != want {
+		s.Errorf("the file is copy %s, though %s succeeded", got, want)
+	}
+	for range 3 { // those that follow each other at once are never refused
+		send()
+		s.succeeds(<-outcomes[len(outcomes)-1])
+	}
+}

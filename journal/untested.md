@@ -2,7 +2,6 @@
 
 | Bug | Why it has none |
 | --- | --- |
-| A copy that is started during an outage replaces a later one | No test was written. An independent check showed it on real processes. An untried cure is to order copies by an age in each invitation |
 | [A copy onto `rclone mount` is lost](verified-copies.md) | It needs FUSE and rclone. That mount confirms a sync before it uploads, and loses a file after a plain `sync` and `mv` too |
 | A forwarder resets closed connections past 1 GiB, or exits with an error though nothing was lost | No test that is expected to fail was written |
 | [Diagnoses and captures are off on overloaded machines](bugs/lab-tests-on-an-overloaded-machine.md) | It takes a machine that is overloaded |

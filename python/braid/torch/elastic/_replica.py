@@ -41,15 +41,18 @@ class Gradients:
 
     DDP leaves a gradient alone if no rank of its own world used the parameter, though another site may have.
     So the sites also agree on which parameters have gradients, and each is given its average here.
+
+    ``name`` is the same at every site, and no other model's. Beside FSDP2, DDP must not wait for the averages:
+    that would commit the step before FSDP2's last unit is in it.
     """
 
-    def __init__(self, ddp: DistributedDataParallel, sync: Sync) -> None:
+    def __init__(self, ddp: DistributedDataParallel, sync: Sync, name: str, is_beside_fsdp: bool) -> None:
         if ddp.static_graph or not ddp.find_unused_parameters or ddp.process_group.size() != sync.site.sending.size:
             raise ValueError(
                 "give DDP the whole site, find_unused_parameters=True and no static_graph: otherwise it reorders "
                 "its buckets after one pass, and a site that restarts would add other gradients together"
             )
-        self._sync = sync
+        self._sync, self._name, self._is_beside_fsdp = sync, name, is_beside_fsdp
         self._averages: dict[Tensor, Tensor] = {}  # by parameter, its part of a bucket
         self._checked: dict[Tensor, tuple[int, ...]] = {}  # the strides that such a part has been seen to have
         self._used = torch.empty(0)
@@ -59,11 +62,18 @@ class Gradients:
 
     def _reduce(self, bucket: Any) -> torch.futures.Future[Tensor]:
         self._forecast.before_reducing()
-        parts = [replace(part, blank=0.0) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")]
+        subject = f"{self._name} bucket {bucket.index()}"
+        parts = [replace(part, blank=0.0, subject=subject) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")]
         for parameter, part in _parts_of(bucket):
             self._averages[parameter] = part
             self._check_layout(parameter, part)
-        return self._sync.start(*parts, outputs=[bucket.buffer()]).get_future().then(lambda future: future.value()[0])
+        work = self._sync.start(*parts, outputs=[bucket.buffer()])
+        if not self._is_beside_fsdp:
+            return work.get_future().then(lambda future: future.value()[0])
+        self._sync.finish_with_backward(work)
+        unreduced: torch.futures.Future[Tensor] = torch.futures.Future()
+        unreduced.set_result(bucket.buffer())  # apply() replaces what DDP makes of it
+        return unreduced
 
     def _check_layout(self, parameter: Tensor, part: Tensor) -> None:
         """DDP has just copied the gradient there, by the strides that the parameter had when it was wrapped."""
@@ -163,7 +173,7 @@ class Replica:
         self._parameters = [*unsharded, *(parameter for unit in units for parameter in unit.parameters)]
         self._contents, self._frozen = Contents(), Weights()  # as the attempt began
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
-        self._gradients = [Gradients(ddp, sync) for ddp in wrappers]
+        self._gradients = [Gradients(ddp, sync, f"model {number}", bool(units)) for number, ddp in enumerate(wrappers)]
         self._parts = [*self._gradients, *self._buffers]
         self._site, self.buffer_teams = sync.site.sending, 1
         sizes = ([group.size() for group in (unit.shards, unit.replicas) if group is not None] for unit in units)

@@ -215,7 +215,7 @@ class Elastic:
         return _join(min_sites, options)
 
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
-        return Replica([part for part in state.values() if isinstance(part, torch.nn.Module)], self._sync, self.rank)
+        return Replica([part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)], self._sync, self.rank)
 
     @property
     def iteration(self) -> int:

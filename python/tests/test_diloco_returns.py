@@ -14,6 +14,7 @@ from test_diloco import Learner, alone, network
 from torch.nn.parallel import DistributedDataParallel
 
 import braid.torch
+from braid.torch._layout import Run
 
 ROUND, COUNT = 4, 80
 
@@ -158,3 +159,23 @@ def discarding(rank):
 def test_settings_that_would_discard_every_iteration_are_refused(sites):
     sites.launch(discarding)
     assert failed(sites.ends(), "ValueError", "discard every iteration")
+
+
+def timing_out(rank):
+    """As when the members admit a site between its ranks' deadlines."""
+    join = Run.join
+
+    def once(*arguments, **options):
+        if rank.has("timed out"):
+            return join(*arguments, **options)
+        rank.note("timed out")
+        raise TimeoutError
+
+    if (rank.site, dist.get_rank()) == ("east", 1):
+        Run.join = once
+    return Learner(DistributedDataParallel(network())).join().train(6)
+
+
+def test_one_rank_may_time_out_alone_as_its_site_joins(sites):
+    sites.launch(timing_out, hosts=(0, 0))
+    assert sites.result() == alone(6, 2)

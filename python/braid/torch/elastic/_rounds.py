@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from torch import Tensor
@@ -69,10 +69,11 @@ class Rounds(Elastic):
         self.status = Status(max(self._site.exchange(secrets.randbits(62))), self.timeout)
         self.members: list[str] = []  # of the last round, or else those from which the state after it came
 
-    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
+    def _new_job(self, join: Callable[[], Job]) -> Job:
+        """Each rank tries again by itself, since another may have got in just before its own deadline."""
         while True:
             try:
-                return super()._new_job(min_sites, options)
+                return join()
             except TimeoutError as error:
                 log.warning("%s. It goes on waiting, since the others may be amid a round", error)
 

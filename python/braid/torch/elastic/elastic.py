@@ -63,8 +63,8 @@ _MOST_REFUSALS = 4  # of states that are behind the script. The second is new, u
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
-def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
-    """Every site has as many hosts as this one, numbered in the same way from its first."""
+def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
+    """Every site has as many hosts as this one, numbered in the same way from its first. ``call`` is given what joins this rank alone."""
 
     def listed(site: str, host: int) -> int:
         """A spare goes by the number of the host that it stands in for."""
@@ -89,7 +89,7 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
     }
     join = functools.partial(run.join, run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
     try:
-        return join()
+        return call(join)
     except SettingsError as error:
         # Only the first host is refused by the other sites. It must be there to tell a host of its own that joins later.
         all_refused, deadline = dist.barrier(async_op=True), time.monotonic() + _PASSING_TIME
@@ -172,7 +172,7 @@ class Elastic:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         if not os.environ.get("BRAID_JOB"):
             raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
-        job = self._job = self._new_job(min_sites, options or {})
+        job = self._job = _join(min_sites, options or {}, self._new_job)
         _await_neighbours(job)
         self.site, self._iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
@@ -211,8 +211,8 @@ class Elastic:
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
 
-    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
-        return _join(min_sites, options)
+    def _new_job(self, join: Callable[[], Job]) -> Job:
+        return join()
 
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
         return Replica([part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)], self._sync, self.rank)

@@ -15,6 +15,6 @@ A process that never exits, or ends with `os._exit()`, has only a warning in its
 **Failed attempt.** Counting each weight's writes, to guess whether the script had loaded any, missed buffers, `.data` and `dcp.load`. And sites differed until the `zip` was freed.
 
 **Rejected.** To raise from `model.state_dict()` or `close()` would lose the model of a script that saves after a `break`, as 0.2.0's manual allows, and under a kept `zip` that cannot be told from a save inside the loop.
-An exit status had been tried before, and dropped because torchrun then kills ranks that are still saving. Now only the site's last rank to end fails, after Python has closed its files.
+An exit status had been tried before, and dropped because torchrun then kills ranks that are still saving. Now [a site's ranks fail together](ranks-that-end-far-apart.md), once all have ended, and after Python has closed its files.
 
 **Test.** `test_diloco_breaks.py`. `test_elastic_drawn_runs.py` draws a way to leave, and an iteration, for each site.

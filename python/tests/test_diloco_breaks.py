@@ -4,6 +4,7 @@
 
 import contextlib
 import copy
+import datetime
 import itertools
 import os
 import subprocess
@@ -18,6 +19,8 @@ from sites import ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
 
 from braid import BraidError
+from braid.torch.elastic import _status
+from braid.torch.elastic._progress import Progress
 
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
 
@@ -98,19 +101,17 @@ def test_without_it_that_site_is_told_that_the_members_may_have_left_their_loops
 
 
 SAVING = """
-import sys, time, os, torch, torch.distributed as dist, braid.torch
+import sys, time, torch, torch.distributed as dist, braid.torch
 dist.init_process_group("gloo")
 model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
-rank, pids = dist.get_rank(), [0, 0]
-dist.all_gather_object(pids, os.getpid())
 for _ in (kept := enumerate(braid.torch.DiLoCo(model, min_sites=1, inner_steps=9).iterations(9))):
     break
+rank = dist.get_rank()
 dist.destroy_process_group()
 if rank == 0:
-    while os.path.exists(f"/proc/{pids[1]}"):  # until torchrun has seen its status
-        time.sleep(0.01)
-    time.sleep(0.5)
-    (unclosed := open(sys.argv[1], "w")).write("saved")
+    time.sleep(1)  # in which torchrun would see the other fail
+    with open(sys.argv[1], "w") as file:
+        file.write("saved")
 sys.exit(0)
 """
 
@@ -257,3 +258,102 @@ def finishing_in_vain(rank):
 def test_finish_raises_after_a_loop_that_has_failed(sites):
     sites.launch(finishing_in_vain)
     assert failed(sites.ends(), "BraidError", "finish() cannot")
+
+
+def counting(rank, ends):
+    learner = Learner(network())
+    learner.model.register_buffer("seen", torch.tensor(0))
+    for _ in itertools.islice(learner.join().diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
+        learner.model.seen += 1
+    learner.diloco.finish()
+    return int(learner.model.seen), learner.diloco.state_dict()["iteration"]
+
+
+@pytest.mark.parametrize("ends", [(2, 7, 8), (1, COUNT, 4)])
+def test_the_buffers_are_those_of_a_site_that_went_furthest(sites, ends):
+    sites.launch(counting, ends=ends)
+    assert sites.result() == (max(ends), max(ends))
+
+
+def ending_apart(rank, is_slow):
+    leaving(rank, ddp, "break", then="")
+    if is_slow:
+        _status._WAIT = datetime.timedelta(seconds=1)
+        if dist.get_rank() == 1:
+            rank.wait("first ranks have ended")
+    return True
+
+
+def statuses_by_rank(sites, is_slow):
+    sites.launch(ending_apart, hosts=(0, 1), is_slow=is_slow)
+    sites.note("first ranks have ended", [sites.end_of(site, 0) for site in SITES])
+    sites.result()
+    return {rank.exitcode for site in SITES for rank in sites._launches[site][1]}
+
+
+def test_a_sites_ranks_fail_together(sites):
+    assert statuses_by_rank(sites, is_slow=False) == {1}
+
+
+def test_none_hangs_or_fails_alone_if_another_waits_for_it(sites):
+    assert len(statuses_by_rank(sites, is_slow=True)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ranks-that-end-far-apart")
+def test_ranks_that_end_far_apart_fail_too(sites):
+    assert statuses_by_rank(sites, is_slow=True) == {1}
+
+
+def with_momentum(rank):
+    model = torch.nn.ParameterList([torch.zeros(1)])
+    diloco = Learner(model).join(fragments=1, outer=lambda weights: torch.optim.SGD(weights, 1, momentum=0.9)).diloco
+    for _ in itertools.islice(diloco.iterations(COUNT), 6):
+        model[0].data += 1
+    diloco.finish()
+    return model[0].item()
+
+
+def test_finish_beside_a_sync_takes_no_second_step_of_momentum(sites):
+    sites.launch(with_momentum)
+    assert sites.result() == pytest.approx(4 + 2 * 0.5)  # those that were sent, and the share that is kept of the rest
+
+
+def through_yield_from(rank):
+    def wrapped():
+        yield from iterations
+
+    iterations = Learner(network()).join().diloco.iterations(COUNT)
+    return [iteration for _ in range(3) for iteration in itertools.islice(wrapped(), 5)]
+
+
+def test_a_wrapper_that_is_closed_does_not_end_the_iterations(sites):
+    sites.launch(through_yield_from)
+    assert sites.result() == list(range(COUNT))
+
+
+def test_an_iteration_that_was_left_sets_no_pace():
+    progress = Progress(network(), None, 4)
+    for _ in progress.train_to(4, 0):
+        progress.has_stopped = True
+    assert progress.pace is None
+
+
+def returning(rank):
+    learner = Learner(network()).join(min_sites=2, delay=0)
+    for iteration in itertools.islice(learner.diloco.iterations(COUNT), 5):
+        learner.learn(iteration, [learner.diloco.rank])
+        if iteration == 4:
+            learner.diloco._outer.register_step_post_hook(lambda *unused: rank.note("synced"))
+        if (rank.site, iteration) == ("north", 4):
+            rank.stop_once("stopped")
+    learner.diloco.finish()
+    return learner.weights()
+
+
+def test_a_site_that_returns_as_the_others_finish_ends_with_their_model(sites):
+    sites.launch(returning)
+    sites.wait("stopped")
+    sites.kill("north")
+    sites.wait("synced")
+    sites.launch(returning, "north")
+    assert sites.result()

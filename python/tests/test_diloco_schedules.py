@@ -8,7 +8,7 @@ import time
 import pytest
 import torch
 from conftest import PATIENT
-from sites import failed, sites  # noqa: F401
+from sites import ddp, failed, sites  # noqa: F401
 
 import braid.torch
 from braid.torch.elastic._progress import Progress
@@ -120,3 +120,64 @@ def test_its_checkpoint_does_so_if_that_site_is_lost(sites):
     sites.wait("stopped")
     sites.kill("east")
     assert sites.result("west", "north") == 2
+
+
+def finishing(rank, end):
+    (model, decay), path = scheduled(), rank.folder / f"{rank.site}.pt"
+    diloco = braid.torch.DiLoCo(model, min_sites=2, inner_steps=4, delay=2, options={"timeout": PATIENT, "patience": PATIENT})
+    parts = diloco, decay.optimizer, decay
+    for part, state in zip(parts, torch.load(path) if path.exists() else []):
+        part.load_state_dict(state)
+    for _ in itertools.islice(diloco.iterations(COUNT), end if rank.site == "north" else 11):
+        decay.step()
+    if path.exists():
+        diloco.close(keep_own=True)  # and not finish(), which would wait for north to return
+    else:
+        diloco.finish()
+        torch.save([part.state_dict() for part in parts], path)
+    return diloco.members
+
+
+def test_a_checkpoint_after_finish_remembers_a_jump(sites):
+    sites.launch(finishing, end=2)
+    sites.result()
+    sites.job += "-next"
+    sites.launch(finishing, end=11)
+    assert failed(sites.ends("north"), "BraidError", "schedule=")
+    assert sites.result("east", "west") == ["east", "west"]
+
+
+def with_odd_checkpoints(rank, kind):
+    """North has none, unless it is torn."""
+    (model, decay), path = scheduled(), rank.folder / f"{rank.site}-{torch.distributed.get_rank()}.pt"
+    options = {"timeout": PATIENT, "patience": PATIENT}
+    diloco = braid.torch.DiLoCo(ddp(model), min_sites=2, inner_steps=8, delay=0, options=options)
+    parts = diloco, decay.optimizer, decay
+    for part, state in zip(parts, torch.load(path) if path.exists() else []):
+        part.load_state_dict(state)
+    if kind == "torn":
+        torch.save([part.state_dict() for part in parts], path)
+    for iteration in diloco.iterations(24):
+        if kind == "none, and no data" and rank.site == "north" and rank.has("again"):
+            break
+        while decay.last_epoch < iteration // 3:
+            decay.step()
+        if (iteration, torch.distributed.get_rank()) == (2, 0) if kind == "torn" else iteration == 12 and rank.site != "north":
+            states = [part.state_dict() for part in parts]
+            if kind == "of 0.2.0":
+                states[0]["common"]["unstepped"] = ""
+            torch.save(states, path)
+    diloco.finish()
+    return True
+
+
+OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: old-checkpoint-has-no-count")
+
+
+@pytest.mark.parametrize("kind", ["torn", "none, and no data", pytest.param("of 0.2.0", marks=OLD)])
+def test_a_level_scheduler_is_not_refused_for_its_checkpoint(sites, kind):
+    for run in "first", "again":
+        sites.note(run)
+        sites.job += run
+        sites.launch(with_odd_checkpoints, hosts=(0, 1) if kind == "torn" else (0,), kind=kind)
+        assert sites.result("north") and sites.result()

@@ -74,7 +74,7 @@ class Common:
         outgoing: It has more such copies, for a step to write to.
         fragments: The names of the weights in each.
         iteration: The first that no round has covered.
-        early_end: The last round's number and its end, once all the members have left their loops and asked for it.
+        early_end: The last round's number and the furthest member's iteration, once all have left their loops and asked for it.
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
         was_replaced: A state that differs from it has been loaded.
@@ -188,14 +188,19 @@ class Exchange:
         yield _collectives.all_reduce([self._most_work], "max")
 
     @torch.no_grad()
-    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool) -> None:
-        """After the commit the model goes to the new common weights, but for a share of its own to ``keep``."""
+    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool, just_synced: list[str]) -> None:
+        """After the commit the model goes to the new common weights, but for a share of its own to ``keep``.
+
+        Weights that were ``just_synced`` are only averaged: a second outer step would be all momentum.
+        """
         common, own = self._common, self._common.own()
         moves: dict[str, Tensor] = {}
         shares = (self._mean_work / self._most_work).nan_to_num().round(decimals=12).tolist()  # equal work gives exactly 1
         for names, part, share in zip(self._fragments, self._moves.split(self._lengths), shares):
             if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
                 moves.update(zip(names, part.div_(share or 1).split([self._sent[name].numel() for name in names])))
+        for name in moves.keys() & just_synced:
+            local(common.weights[name]).sub_(moves.pop(name).view(self._sent[name].shape))
         if moves:
             common.before_step(outer, make, moves)
             for name, move in moves.items():

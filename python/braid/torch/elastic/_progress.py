@@ -57,8 +57,9 @@ class Progress:
             self.next, self.has_trained = iteration + 1, True
             self.others.begins_round = iteration == start
             yield iteration
-            self._seconds.append(time.monotonic() - began)
-            self.pace = sum(self._seconds) / len(self._seconds)
+            if not self.has_stopped:  # or else it may have been cut short
+                self._seconds.append(time.monotonic() - began)
+                self.pace = sum(self._seconds) / len(self._seconds)
             self.others.note_iteration(iteration)
 
     def count_between(self, start: int, end: int) -> int:

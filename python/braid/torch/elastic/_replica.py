@@ -23,6 +23,8 @@ from .._steps.sync import Sync
 
 Tensor = torch.Tensor
 
+MOST_SITES = 32
+
 
 def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
     """Each parameter, and its part of the bucket. That has its strides, as with channels_last, unless it has gaps.
@@ -120,10 +122,12 @@ class Buffers:
     def digests(self) -> list[int]:
         return [digest(tensor) for tensor in self._tensors()]
 
-    def send(self, teams: int) -> None:
-        self._agreed = None
+    def send(self, teams: int, lag: int = 0) -> None:
+        """Sites with a greater ``lag`` come after all the others."""
+        self._agreed, ranks = None, MOST_SITES * torch.distributed.get_world_size()
+        place = min(lag, (1 << 31) // ranks - 1) * ranks + self._rank
         if self._filled() or teams > 1:  # another team may have some
-            self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | self._rank << 32
+            self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | place << 32
             least = _collectives.all_reduce([self._agreed], "min")
             self._sync.finish_with_backward(self._sync.start(least if teams == 1 else least.in_teams(teams, "buffers")))
 

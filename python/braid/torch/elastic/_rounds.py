@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import math
 import secrets
 from collections.abc import Callable, Iterable, Mapping
@@ -43,7 +42,8 @@ class _Replica:
     def __init__(self, common: Common, sync: Sync, rank: int) -> None:
         self.teams = self.buffer_teams = common.teams
         buffers = Buffers(common.outgoing, sync, rank)
-        self.send, self.apply = functools.partial(buffers.send, self.teams), buffers.apply
+        self.lag = 0  # the iterations that this site's buffers lack
+        self.send, self.apply = lambda: buffers.send(self.teams, self.lag), buffers.apply
         self.begin = self.put_back = self.with_gradients = self.reset_gradients = lambda *unused: None
         self.lasting_change = lambda: ""
         self.count_buffer_teams = lambda: common.teams
@@ -58,6 +58,7 @@ class Rounds(Elastic):
     """
 
     _new_sync = _Unwatched
+    _replica: Any
 
     def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
         super().__init__(min_sites, options, schedulers=schedulers, **state)
@@ -66,7 +67,7 @@ class Rounds(Elastic):
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
-        self.status = Status(max(self._site.exchange(secrets.randbits(62))), self.timeout)
+        self.status = Status(max(self._site.exchange(secrets.randbits(62))))
         self.members: list[str] = []  # of the last round, or else those from which the state after it came
 
     def _new_job(self, join: Callable[[], Job]) -> Job:
@@ -100,9 +101,9 @@ class Rounds(Elastic):
     def _explain(self, error: BaseException) -> None:
         if type(error) is JobLostError and not error.replaced:
             raise JobLostError(
-                f"the job is over, and {self.site} has synced {self._common.iteration} iterations. The members have ended without "
-                "it, left their loops without diloco.finish(), or failed: their logs say which. Take the model from them, "
-                f"or resume from a checkpoint ({error})"
+                f"the job is over, and {self.site} has synced {self._common.iteration} iterations. The members have ended "
+                "without it, left their loops without diloco.finish(), or failed: their logs say which. "
+                f"Take the model from them, or resume from a checkpoint ({error})"
             ) from error
 
     def _claim(self) -> list[int]:
@@ -116,7 +117,7 @@ class Rounds(Elastic):
         self._all_have_stopped = verdict in (Verdict.AGREED, Verdict.UNEVEN) and end != _GOES_ON and not self._common.early_end
         if not self._all_have_stopped:
             return verdict
-        self._common.early_end = self.number, max(end, self._common.iteration)
+        self._common.early_end = self.number, end
         return Verdict.VOID
 
     def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
@@ -158,9 +159,10 @@ class Rounds(Elastic):
         self._lacks_seat = self._lacks_seat and self.at_any_rank(not self._job._take_seat())
         return not self._lacks_seat
 
-    def send(self, exchange: Exchange, round_time: float) -> None:
+    def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
         """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
         self._job.timeout, self._returning_since = self.timeout + round_time, None
+        self._replica.lag = lag
         self._sync.begin()
         self._sync.start(*exchange.collectives())
         self._send_checks()

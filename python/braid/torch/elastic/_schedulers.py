@@ -53,8 +53,12 @@ class Schedulers:
         steps = self._count() if self.begins_round else self._steps
         return None if self._found == [] else steps
 
-    def resume(self, iteration: int, steps: int | None) -> None:
-        self._steps, self._resumed = steps, (iteration, steps)
+    def needs_proof(self) -> bool:
+        return (self._has_jumped or self._is_unproven) and bool(self._all())
+
+    def resume(self, iteration: int, steps: int | None, needs_proof: bool) -> None:
+        self._steps, self._resumed = steps, None if needs_proof else (iteration, steps)
+        self._has_jumped = self._is_unproven = needs_proof
 
     def state_dict(self) -> dict[str, Any]:
         return {"resumed": self._resumed}

@@ -34,6 +34,7 @@ _DELAY = 5  # iterations
 # A checkpoint's "unstepped" may end with these and their numbers. With keys for them, dcp.load() would refuse older checkpoints.
 _STEPS = "\n\nschedulers' steps: "
 _SINCE = "\n\ntrained since: "
+_JUMPED = "\n\njumped"
 
 
 class DiLoCo:
@@ -124,7 +125,7 @@ class DiLoCo:
         self._progress.save_schedule()
         self._count = operator.index(count)
         self._run = self._iterations()
-        return self._for_script(self._run)
+        return iter(self._for_script(self._run).__next__, None)  # which a wrapper's `yield from` cannot close
 
     def finish(self) -> None:
         """After a loop that may have been left early, at every rank: take the last sync, of all that the sites have trained.
@@ -146,20 +147,24 @@ class DiLoCo:
             shared["unstepped"] += f"{_STEPS}{steps}"
         if self._progress.since:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
+        if self._progress.others.needs_proof():
+            shared["unstepped"] += _JUMPED
         return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
         if self._run:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        unstepped, _, since = state["common"]["unstepped"].partition(_SINCE)
+        unstepped, jumped, _ = state["common"]["unstepped"].partition(_JUMPED)
+        unstepped, _, since = unstepped.partition(_SINCE)
         unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
         self._outer.load_state_dict(state["outer"])
         copy_all(self._common.own(), state["model"])
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
         self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
-        self._progress.others.resume(self._common.iteration, int(steps) if steps and self._progress.has_trained else None)
+        count = int(steps) if steps and self._progress.has_trained else None
+        self._progress.others.resume(self._common.iteration, count, bool(jumped))
         self._is_resumed, self._common.was_replaced = True, False
 
     def close(self, *, keep_own: bool = False) -> None:
@@ -191,7 +196,9 @@ class DiLoCo:
 
     def _iterations(self) -> Generator[int, None, None]:
         common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
-        common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
+        if not rounds.ranks_agree_on(progress.next):  # their checkpoints make no one model
+            common.was_replaced = True
+            progress.others.resume(0, None, False)
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
         self._cancel_exit = at_exit(self._exit_amid_the_run)
@@ -205,18 +212,20 @@ class DiLoCo:
             raise BraidError(f"the run has synced at iteration {common.iteration}, and cannot end at {count}: ask for more")
         self._has_ended = True
         if common.early_end and not progress.has_stopped:
-            raise JobEndedError(
-                f"the other sites called finish() after {common.iteration} of {count} iterations, while {self.site} was late "
-                "or away. It has their model"
-            )
+            news = f"the others called finish() after {common.iteration} of {count} iterations, and {self.site} has their model"
+            if progress.has_trained:  # and was late for a grace
+                raise JobEndedError(f"{news}, though it was still training")
+            self._warn(news)
 
     def _take_rounds(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, len(self._common.fragments)
         last = -(-count * fragments // self._inner_steps) - 1
         exchange = None  # kept for the round's next attempt
+        ends_early = False
         for attempt in rounds.attempts(last + 1, epoch=0):
-            if common.early_end not in (None, (last, count)):
-                (last, count), exchange = common.early_end, None
+            if common.early_end and not ends_early:
+                (last, count), exchange, ends_early = common.early_end, None, True
+                count = max(count, common.iteration - self._delay)  # a site that has gone may have synced more
             number = attempt.iteration
             end = min(count, self._end_of(number))
             send_at = end if number == last else end - self._delay
@@ -225,21 +234,25 @@ class DiLoCo:
             trains = rounds.take_seat() or progress.has_trained
             if not progress.has_trained:
                 exchange = None
-                progress.jump_to(common.iteration if trains else progress.next)
+                progress.jump_to(min(common.iteration, end) if trains else progress.next)
             if trains:
                 yield from progress.train_to(send_at, common.iteration)
             if exchange is None:
+                if progress.has_stopped and progress.next == progress.since + 1 and progress.others.needs_proof():
+                    self._take_common_model()  # it has left its first iteration, perhaps before its schedulers were level
                 sent = range(fragments) if number == last else [number % fragments]
                 exchange = Exchange(common, {fragment: self._work_on(fragment, number, send_at) for fragment in sent})
                 only_follows = progress.has_stopped and progress.next <= common.iteration
                 progress.others.note_send(progress.has_trained and not only_follows)
-            rounds.send(exchange, self._round_time())
+            reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
+            rounds.send(exchange, max(0, send_at - reached), self._round_time())
             if trains:
                 yield from progress.train_to(end, common.iteration)
             with attempt:
                 rounds.await_commit()
             if attempt.committed:
-                exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained)
+                just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []
+                exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained, just_synced)
                 common.iteration, rounds.members, exchange = end, attempt.members, None
                 if progress.has_stopped and progress.next < send_at and number != last:
                     self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")
@@ -260,8 +273,9 @@ class DiLoCo:
         self._common.was_replaced = self._progress.has_trained = False
 
     def _round_time(self) -> float:
-        """A site that has returned or resumed may have timed no iteration yet, and then allows each the timeout."""
-        pace = self._progress.pace or self._rounds.timeout * (self._is_resumed or self._rounds.number > 0)
+        """A site that has returned, resumed or stopped may have timed no iteration yet, and then allows each the timeout."""
+        may_be_early = self._is_resumed or self._progress.has_stopped or self._rounds.number > 0
+        pace = self._progress.pace or self._rounds.timeout * may_be_early
         return pace * self._inner_steps / len(self._common.fragments)
 
     def _warn(self, what: str) -> None:

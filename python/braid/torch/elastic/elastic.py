@@ -42,7 +42,7 @@ from ..backend import BraidProcessGroup
 from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
 from ._packed import Packed
 from ._passed import Embargo, PassedEpoch
-from ._replica import Replica
+from ._replica import MOST_SITES, Replica
 from ._state import Digests, State, Stateful
 
 _BEHIND = -1  # what a rank tells its neighbours in place of its count of commits
@@ -52,7 +52,6 @@ _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged", "mislabelled", "a
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
 _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
-_MOST_SITES = 32
 _NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
 _NO_OFFER = 2 * _NO_CHECKPOINT - 1  # see Elastic._offers
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
@@ -184,7 +183,7 @@ class Elastic:
         self._first = job.sites[0]  # whose state the job starts from
         self._has_checkpoint = False
         # By site's id, what it last offered to start from: twice its checkpoint's iteration, and 1 more if all its ranks have that.
-        self._offers = np.full(_MOST_SITES, _NO_OFFER)
+        self._offers = np.full(MOST_SITES, _NO_OFFER)
         self._called_at = 0  # the iteration with which the script called attempts()
         self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
@@ -609,7 +608,7 @@ class Elastic:
 
     def _choose_source(self, step: Step) -> str:
         """The member with the best offer, or else a site to wait for. A member's offer replaces any that it made before a restart."""
-        job, ids = self._job, np.arange(_MOST_SITES)
+        job, ids = self._job, np.arange(MOST_SITES)
         own = np.where(ids == job.site_ids[self.site], self._offers, _NO_OFFER)
         listed = np.isin(ids, [job.site_ids[site] for site in job.sites])
         present, earlier, listed = step.all_reduce(np.stack([own, self._offers, listed]), "max").wait()

@@ -205,6 +205,8 @@ def diloco_alone(plan, members, logs):
                 weights[name].grad = sum(lengths) / sum(counts) * max(counts)
             elif number == 0:
                 weights[name].grad = torch.zeros_like(weights[name])
+            if moves and end == start and (plan.fragments == 1 or name in FRAGMENTS[(number - 1) % 2]):  # it has just had a step
+                weights[name].data, weights[name].grad = weights[name].data - weights[name].grad, None
         outer.step()
         for model in own.values():
             for name in names:

@@ -65,7 +65,7 @@ func (a *Arrival) Follows(other Mark) error {
 	r, own := a.receiver, a.Mark().Start
 	earliest := own[r.Name].Earliest
 	_, sameClock := other.Start[r.Name]
-	err := own.follows(other.Start)
+	err := own.follows(other.Start, !sameClock)
 	if err == nil || other.Copy == a.id || (other.Host == r.Host && !sameClock && earliest > r.opened) {
 		return nil
 	}

@@ -32,19 +32,19 @@ type Start map[string]Span
 // The wall clocks may be set at any time. Every other is steady, and belongs to one host in one boot of its machine.
 const senderWall, receiverWall = "sender", "receiver"
 
-// follows returns nil if s is later than other. Any steady clock that knows both decides that.
-// There is none across a receiver's reboot. Its wall clock and the two senders' must then all agree.
-func (s Start) follows(other Start) error {
-	var common, later bool
+// follows returns nil if s is later than other, as any steady clock that knows both may show.
+// None need, if the receiver has rebooted since the other. Its wall clock and the two senders' must then all agree.
+func (s Start) follows(other Start, rebooted bool) error {
+	later := rebooted && s.isLaterOn(senderWall, other) && s.isLaterOn(receiverWall, other)
 	for clock, own := range s {
 		if theirs, ok := other[clock]; ok && clock != senderWall && clock != receiverWall {
 			if own.Latest < theirs.Earliest {
 				return ErrEarlier
 			}
-			common, later = true, later || s.isLaterOn(clock, other)
+			later = later || s.isLaterOn(clock, other)
 		}
 	}
-	if later || (!common && s.isLaterOn(senderWall, other) && s.isLaterOn(receiverWall, other)) {
+	if later {
 		return nil
 	}
 	return ErrUnordered

@@ -1,0 +1,37 @@
+package onset
+
+import (
+	"testing"
+	"time"
+)
+
+// A copy starts an hour before or after its rival, and is first answered after the receiver's machine has rebooted.
+func TestAcrossARebootNoOneWrongClockReversesTheOrder(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct {
+		after, senderOff, receiverOff time.Duration
+		want                          error
+	}{{time.Hour, 0, 0, nil}, {time.Hour, -time.Minute, time.Minute, nil}, {time.Hour, -day, 0, ErrUnordered},
+		{-time.Hour, 0, 0, ErrUnordered}, {-time.Hour, day, 0, ErrUnordered}, {-time.Hour, 0, day, ErrUnordered}, {3 * time.Hour, -day, -day, nil}} {
+		var now time.Duration
+		clock := func(host, boot string, off time.Duration) Clock {
+			return Clock{host, host + boot, func() time.Duration { return now }, func() time.Time { return time.Unix(1e9, 0).Add(now + off) }}
+		}
+		before := NewReceiver(clock("c", "1", 0))
+		rival := before.Arrive(1, clock("a", "", 0).Begin(t.Context()).Start, Age{})
+		rival.Narrow(now, Age{})
+		now = c.after
+		sent := clock("b", "", c.senderOff).Begin(t.Context())
+		now = 2 * time.Hour
+		heard, after := sent.Start, NewReceiver(clock("c", "2", c.receiverOff))
+		if c.after < now { // its invitation was long on its way, and the answer to the first report was lost
+			heard = before.Arrive(2, heard, Age{}).Mark().Start
+		}
+		now = 4 * time.Hour
+		own := after.Arrive(2, heard, sent.Age())
+		own.Narrow(now, sent.Age())
+		if err := own.Follows(rival.Mark()); err != c.want {
+			t.Errorf("%v: %v", c, err)
+		}
+	}
+}

@@ -2,7 +2,6 @@
 
 | Bug | Why it has none |
 | --- | --- |
-| [A copy onto `rclone mount` is lost](verified-copies.md) | It needs FUSE and rclone. That mount confirms a sync before it uploads, and loses a file after a plain `sync` and `mv` too |
 | A returning DiLoCo site's first moves are shorter | It cost up to 2% of the movement in one measurement. No test was written |
 | A site that is behind at a `break`, or away at the founders' refusal, gets a misleading error | No test was written |
 | A forwarder resets closed connections past 1 GiB, or exits with an error though nothing was lost | No test that is expected to fail was written |

@@ -66,5 +66,5 @@ A failure leaves the old tree. Only a kill after the last rename may leave the w
 - The lock is closed before its folder is removed. Copies to exFAT on FUSE then left no partial folder.
 - NFS and FUSE keep a deleted file in its folder while it is open. Replaced files that are held so go to the partial folder, for a later copy to remove. The test only imitates that.
 - The manual called every link to a folder an error, though one that is named as the source has always been copied. The manual was corrected.
-- On `rclone mount --vfs-cache-mode full` (1.60.1), a merge succeeds and its replaced files never reach the back end. A shell's `sync`, `mv` of a folder and `mv` of a file lose that file too. No call there says whether a file has been uploaded.
+- A destination on `rclone mount` [is refused](bugs/copy-onto-rclone-is-lost.md).
 - Real NFS, Lustre and SMB, ext4's casefold, and a real memory limit were not tried. Tests refuse the flags of `renameat2`, as NFS does.

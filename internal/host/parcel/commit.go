@@ -41,7 +41,7 @@ func (l *Landing) checkFit() error {
 		if err != nil {
 			return err
 		}
-		if folder.Mnt_id != home.Mnt_id || folder.Dev_major != home.Dev_major || folder.Dev_minor != home.Dev_minor {
+		if !isSameMount(folder, home) {
 			return fmt.Errorf("%s is a mount point there; copy to a name within it", shown)
 		}
 		exists[e.Path], l.found = true, append(l.found, e)

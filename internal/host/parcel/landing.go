@@ -72,7 +72,7 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	}
 	alike := fmt.Sprintf("%s-%016x-", tryPrefix, l.Stamp)
 	l.try = path.Join(l.partial, fmt.Sprintf("%s%016x", alike, l.id))
-	err = cmp.Or(l.checkHolder(alike), l.checkFit())
+	err = cmp.Or(l.checkSyncs(), l.checkHolder(alike), l.checkFit())
 	if err == nil {
 		err = l.prepare(ctx, alike)
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/host/onset"
 )
@@ -26,8 +27,9 @@ import (
 //
 //	.braid-order-UID/HASH    the history of one destination
 //
-// in the highest folder on the way there that the process may write. Copies that share a file have the same
-// destination, or one has its own within the other's, so each finds the other by name. Only a claim writes a history.
+// in the highest folder on the way there that is on its mount, and that the process may write.
+// Copies that share a file have the same destination, or one has its own within the other's, so each finds the other by name.
+// Only a claim writes a history.
 const (
 	orderPrefix = ".braid-order-"
 	// maxWriters is how many copies a history tells apart. Older ones count as one, which is as late as the last of them.
@@ -201,7 +203,7 @@ func (l *Landing) inOrder(commit func() error) error {
 	if err := l.checkOrder(); err != nil {
 		return err
 	}
-	base, to, err := l.makeOrderFolder()
+	base, to, err := l.chooseBase()
 	if err != nil {
 		return err
 	}
@@ -221,21 +223,29 @@ func (l *Landing) inOrder(commit func() error) error {
 	return err
 }
 
-func (l *Landing) makeOrderFolder() (base, to string, err error) {
+func (l *Landing) chooseBase() (base, to string, err error) {
+	home, err := l.statFolder(".")
+	if err != nil {
+		return "", "", err
+	}
 	bases, paths, err := l.way()
 	for i, base := range bases {
-		err = l.top.mkdir(orderFolder(base), 0o755)
-		if err == nil || errors.Is(err, fs.ErrExist) {
-			err = l.top.checkWritable(orderFolder(base))
-			if err == nil {
-				return base, paths[i], l.top.syncFolders(base)
-			}
-		}
-		if !isReadOnly(err) {
-			break
+		err = l.top.makeOrderFolder(base, home)
+		if err != unix.EXDEV && !isReadOnly(err) {
+			return base, paths[i], err
 		}
 	}
 	return "", "", err
+}
+
+func (d disk) makeOrderFolder(base string, home unix.Statx_t) error {
+	if folder, err := d.statFolder(base); err != nil || !isSameMount(folder, home) {
+		return cmp.Or[error](err, unix.EXDEV)
+	}
+	if err := d.mkdir(orderFolder(base), 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return cmp.Or(d.checkWritable(orderFolder(base)), d.syncFolders(base))
 }
 
 // Sweep deletes those of a Landing's Histories that are older than SweepAfter, and whose destination has gone. What it cannot, a later call does.

@@ -15,7 +15,7 @@ import (
 // since that program has then gone, and could not be told that its data was dropped.
 type inbox struct {
 	stream    *braid.Conn
-	finishing context.Context
+	finishing context.Context // also ends when the stream takes no more, as when the far forwarder is finishing
 	open      context.Context // ends with the clean end or the stream's failure, or when the connection breaks
 	exhaust   context.CancelFunc
 

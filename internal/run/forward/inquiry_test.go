@@ -215,3 +215,26 @@ func TestAForwarderThatStopsInALongOutageReportsWhatItMayHaveCut(t *testing.T) {
 		t.Error("a closed program's data was dropped, and no error says so")
 	}
 }
+
+func TestASlowReaderThatWritesGetsAllThatAStoppedForwarderHadSent(t *testing.T) {
+	for _, name := range []string{"destination", "client"} {
+		t.Run(name, func(t *testing.T) {
+			writer, reader := slowConnection(t)
+			if name == "client" {
+				writer, reader = reader, writer
+			}
+			reader.narrow()
+			const size = 512 << 10
+			must(writer.program.Write(make([]byte, size)))
+			writer.program.CloseWrite()
+			must(0, <-writer.stop(t.Context()))
+			for range 2 * stallLimit / lookEvery { // it is busy, and says so
+				reader.program.Write([]byte("working"))
+				time.Sleep(lookEvery)
+			}
+			if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+				t.Errorf("it was cut after %d bytes of %d, with %v", got, size, err)
+			}
+		})
+	}
+}

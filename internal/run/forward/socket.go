@@ -45,7 +45,7 @@ type socket struct {
 
 	unwritable atomic.Bool
 	unreadable atomic.Bool
-	forsaken   atomic.Bool // a stopping forwarder has found it open, and carries no more of it
+	forsaken   atomic.Bool // a stopping forwarder, at either end, has found it open, and carries no more of it
 	draining   atomic.Bool
 	drained    int           // bytes, since then
 	starved    time.Duration // and how long reads have waited for them

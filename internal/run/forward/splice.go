@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,6 +48,8 @@ type splice struct {
 	received     chan struct{} // closed once nothing more will be written to the program
 	beginDiscard func()        // see unblock
 	discarded    int64         // bytes
+	refused      error         // why the stream took no more of what the program writes
+	seekEnd      func()        // makes the inbox look ahead
 
 	ctx       context.Context // ends when the connection breaks, with the first reason
 	fail      context.CancelCauseFunc
@@ -60,7 +63,9 @@ type splice struct {
 func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	tcp, ctx, finishing, lose := program.TCPConn, f.ctx, f.finishing, f.lose
 	s := &splice{socket: program, stream: stream, finishing: finishing, lose: lose, inquiries: f.inquiries, received: make(chan struct{})}
-	s.inbox = &inbox{stream: stream, finishing: finishing, looked: make(chan struct{})}
+	s.inbox = &inbox{stream: stream, looked: make(chan struct{})}
+	s.inbox.finishing, s.seekEnd = context.WithCancel(finishing)
+	defer s.seekEnd()
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	s.inbox.open, s.inbox.exhaust = context.WithCancel(s.ctx)
@@ -70,7 +75,7 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	})
 	defer spare()
 	defer context.AfterFunc(finishing, s.socket.drain)()
-	defer context.AfterFunc(finishing, s.inbox.wake)()
+	defer context.AfterFunc(s.inbox.finishing, s.inbox.wake)()
 
 	var sending sync.WaitGroup
 	s.beginDiscard = sync.OnceFunc(func() { sending.Go(s.discard) })
@@ -87,6 +92,7 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	ended := !program.open()
 	tcp.Close()
 	sending.Wait()
+	err = cmp.Or(err, s.refused)
 	if s.discarded > 0 && ended && program.calls { // it may never see the reset, as a destination's client does
 		lose(errDropped)
 		return err
@@ -121,11 +127,17 @@ func (s *splice) send() {
 	if !s.socket.wrote { // a clean end alone is none of a program's data
 		s.stream.Forgo()
 	}
-	if err == nil {
+	var exhausted <-chan struct{}
+	switch {
+	case err == nil:
 		s.programEnded.Store(true)
 		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
-	} else {
+	case s.socket.unreadable.Load():
 		s.fail(err)
+	default: // likewise, so the connection is broken only if that turns out to have no clean end
+		s.refused, exhausted = err, s.inbox.open.Done()
+		s.socket.forsaken.Store(true)
+		s.seekEnd()
 	}
 	if err != nil && s.finishing.Err() != nil && s.socket.outcome == io.EOF { // it had ended behind a blocked stream
 		s.lose(err)
@@ -135,6 +147,11 @@ func (s *splice) send() {
 		select {
 		case <-s.received:
 			return
+		case <-exhausted:
+			exhausted = nil
+			if s.ctx.Err() == nil && !s.inbox.shut() {
+				s.fail(err)
+			}
 		case <-s.finishing.Done():
 			s.stopReceiving()
 			return // so the stream closes, and a program that still reads is reset

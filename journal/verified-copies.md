@@ -60,6 +60,18 @@ and has another program write in the folder during merges and recoveries, and be
 Both also move folders and repoint links at every level, before any operation (`filetree.Mover`).
 A failure leaves the old tree. Only a kill after the last rename may leave the whole new one.
 
+## Leads that could have lost data
+
+| Lead | Outcome |
+| --- | --- |
+| A failed write-back is forgotten, at once or after a resumption | Both did: [one](bugs/copy-forgets-a-write-error.md), [the other](bugs/resumed-copy-forgets-a-failed-sync.md) |
+| A commit goes on after its sender has given up | [Fixed](bugs/abandoned-copy-commits-late.md) |
+| The destination is a mount point | [Refused at once](bugs/copy-onto-a-mount-point.md) |
+| A hung disk outlasts the patience | [Fixed](bugs/hung-target-is-never-given-up.md) |
+| An absolute link names the agent's key | [Fixed](bugs/copy-reads-the-agents-files.md) |
+| A file over 4 GiB | One of 4.6 GB, with data across 2 GiB and 4 GiB, arrived exact on real processes. Its receiver was killed and restarted past 4 GiB |
+| Real NFS, Lustre, SMB, casefold, a memory limit | Not tried |
+
 ## Smaller things
 
 - A folder's mode is now in the stamp, so a resumed copy does not keep the old one. A folder's `fsync` that gives `EINVAL` is excused. Neither has a test.

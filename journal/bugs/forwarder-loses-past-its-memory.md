@@ -11,3 +11,6 @@
 **Test.** `TestAClosedUploadThatThereWasNoMemoryForIsNotLostInSilence`.
 
 **Not tried.** Keeping the excess on disk, which would move the limit to the disk's size. A forwarder has no folder of its own, and would leave programs' data there in the clear.
+A temporary folder is often memory, or counts towards a limit at which Kubernetes evicts the training pod.
+
+**Still open:** the reset itself. `TestAClosedUploadIsKeptThoughTheMemoryIsFull` is expected to fail.

@@ -12,4 +12,7 @@ Some FUSE file systems give each link its own inode number. An undo then takes t
 **Still open** where the link is refused too: on a file system that has neither call, or when an undo on NFS puts back another user's file under `protected_hardlinks`.
 No other call gives a name to a whole file without replacing. Making it with `O_EXCL` and copying would show readers a part.
 
+**Considered, and not built.** An empty file made with `O_EXCL`, and then renamed over, only moves the gap: another program's rename replaces it unseen. A folder in its place must be removed first, which opens the gap again.
+Always finishing such a merge would make the newcomer an ordinary replaced file, but a disk that goes on failing still needs the undo. Refusing would bar every replacement on such a mount.
+
 **Test.** `TestOnNFSAFileThatAppearsAtTheLastMomentIsGivenBack`. Its twin `TestWithNoHardLinks...` is expected to fail. Real NFS was not tried.

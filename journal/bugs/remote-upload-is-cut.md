@@ -18,3 +18,5 @@ a keep-alive's timeout included, unless the client's side broke it while the nea
 If a destination ever refuses or resets an open client on another machine, the near forwarder, or its agent, exits with an error when it stops.
 
 **Test.** `internal/run/forward/drain_test.go` and `cut_test.go`.
+
+**Still open:** that needless error. `TestAnIdleClientOnAnotherMachineIsNoLoss` is expected to fail. Answered keep-alives would show that a client is idle only once they had outlasted its kernel's longest wait to send again, which is two minutes on Linux.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // drainedElsewhere returns a connection whose forwarder is stopping, and takes the program for one on another machine.
@@ -78,5 +80,14 @@ func TestAProgramOnAnotherMachineThatSendsTooMuchMayBeALoss(t *testing.T) {
 	program.Write([]byte("x"))
 	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, errStopping) || !s.unsure {
 		t.Errorf("it gives %v; unsure: %v", err, s.unsure)
+	}
+}
+
+func TestAnIdleClientOnAnotherMachineIsNoLoss(t *testing.T) {
+	known.Issue(t, "remote-upload-is-cut", "counts as a loss")
+	_, s := drainedElsewhere(t)
+	s.calls, s.starved = true, remoteLimit-2*stallLimit
+	if _, err := s.Read(make([]byte, 1)); s.unsure {
+		t.Error("a client that wrote nothing counts as a loss: ", err)
 	}
 }

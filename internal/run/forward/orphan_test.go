@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
@@ -92,5 +93,22 @@ func TestAClosedUploadThatThereWasNoMemoryForIsNotLostInSilence(t *testing.T) {
 	near.carry(program, config.Tunnel{Via: "east/1", To: "127.0.0.1:1"}) // which has no forwarder
 	if err := near.Finish(t.Context()); !errors.Is(err, errStranded) {
 		t.Errorf("the forwarder ends with %v", err)
+	}
+}
+
+func TestAClosedUploadIsKeptThoughTheMemoryIsFull(t *testing.T) {
+	known.Issue(t, "forwarder-loses-past-its-memory", "left to its kernel")
+	entrance, full := must(listen(t.Context(), "127.0.0.1:0")), new(Forwarder)
+	defer entrance.Close()
+	full.rescued.Store(mostRescued)
+	client := must(net.Dial("tcp", entrance.Addr().String()))
+	program := full.adopt(must(entrance.Accept()).(*net.TCPConn))
+	defer program.release()
+	client.SetWriteDeadline(time.Now().Add(lookEvery))
+	client.Write(make([]byte, mostDrained))
+	client.Close()
+	program.rescue()
+	if program.stranded {
+		t.Error("the upload was left to its kernel, which will give it up")
 	}
 }

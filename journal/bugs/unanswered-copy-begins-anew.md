@@ -15,5 +15,6 @@
 - **Considered, and not built:** An extended attribute on each file would leave nothing in the folder, but NFS 3 and exFAT have none. A list of the latest copies needs a limit, past which a long copy would fail.
 - **Cost:** A hidden folder in the offered one, with a file for each destination. Three more syncs in a commit, and two looks for each file that is replaced. Of two copies that different hosts start within a round trip, the second to finish fails.
   A receiver that is killed after its record and before its renames fails earlier copies to those names, though the later may never finish. Both ends need the fix: a sender of 0.2.0 counts as starting when it is heard.
+  On a busy machine, once each, before and after: 600 MB took 2.2 and 2.5 s; 10,000 files of 15 kB 3.9 and 3.2 s; and those onto their last copy 16.0 and 16.8 s.
 - **Tests:** `TestACopyThatIsStartedInAnOutageDoesNotReplaceALaterOne`, `TestASenderThatWasNeverAnsweredDoesNotReplaceTheLaterCopyAfterARestart` and `TestARestartOnlyDelaysACopyThoughAProgramWritesItsName` fail without the fix.
   `TestDrawnCopiesKeepTheOrderOfTheirStarts` draws outages, restarts, reboots and wrong clocks. On real processes, the paused relay, with and without a restart, and the paused agent each lost the later file before, and keep it now.

@@ -17,6 +17,7 @@ type club struct {
 	roster [][]mesh.Host
 	hosts  map[mesh.Host]*Elastic
 	cut    map[mesh.Host]bool
+	drops  func(from, to mesh.Host) bool // if set, it is asked as a message is sent
 	mail   []func()
 	lives  uint64
 	relays *relays
@@ -43,6 +44,9 @@ func (c *club) start(site mesh.Site) {
 	for _, from := range c.roster[site] {
 		c.lives++
 		send := func(to mesh.Host, msg []byte) {
+			if c.drops != nil && c.drops(from, to) {
+				return
+			}
 			msg = asCarried(msg, from, to, c.older)
 			c.mail = append(c.mail, func() {
 				if !c.cut[from] && !c.cut[to] && c.hosts[to].Receive(c.now, from, msg) != nil {
@@ -81,6 +85,15 @@ func (c *club) run(d time.Duration) {
 			deliver()
 		}
 		c.each(1<<len(c.roster)-1, func(e *Elastic) { e.Tick(c.now) })
+	}
+}
+
+func (c *club) until(what string, done func() bool) {
+	c.t.Helper()
+	for end := c.now.Add(2 * keepTime); !done(); c.run(clubTick) {
+		if c.now.After(end) {
+			c.t.Fatalf("it never came about that %s", what)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -14,6 +15,8 @@ import (
 // One that hears of a commit need not: whoever found it has. So if most delegates restart, their voters can still say whether
 // anyone has been told. The survivors seal those notes as they read them, since a delegate that has been replaced may yet wake.
 // An abort needs no note: a step that has none is abandoned.
+//
+// Notes do not move with the panel. So a view that drops one carries the commits that were noted there (views.move).
 
 // notes is one delegate's writing and reading of them, in one view.
 type notes struct {
@@ -25,6 +28,8 @@ type notes struct {
 	count                 uint64 // that it last wrote
 	write, read           repeater
 	writeSince, readSince time.Time
+	overdue               []panel.Voter // those that a reading has long waited for
+	incomplete            bool          // some voter can never say that it has none
 }
 
 // repeater times a question that may be lost.
@@ -126,16 +131,16 @@ func (v *views) noteStalled(now time.Time, commits uint64) bool {
 type testimony uint8
 
 const (
-	unreadable testimony = iota // a voter has restarted or has long been silent, or some node keeps none
+	unreadable testimony = iota // a voter has restarted or has left the cluster, or some node keeps none
 	unread                      // as yet
 	noneNoted
 	oneNoted
 )
 
-// readNotes seals those of some sites, and returns what they say to a host that knows of so many commits.
-func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64) testimony {
+// readNotes seals those of some sites, on its own panels and any others, and returns what they say to a host that knows of so many commits.
+func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64, others ...panel.Panel) testimony {
 	n := &v.notes
-	voters := votersAt(sites, v.present.Panels...)
+	voters := votersAt(sites, slices.Concat(v.present.Panels, others)...)
 	var awaited []panel.Voter
 	said := noneNoted
 	for _, voter := range voters {
@@ -146,7 +151,7 @@ func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64) tes
 			}
 			said = unreadable
 		case note.View == n.view && note.Sealed:
-		case (seen && note.View != n.view) || n.hasRestarted(voter):
+		case (seen && note.View != n.view) || n.hasRestarted(voter) || naming.RelayRemoved(v.cluster, v.present, voter):
 			said = unreadable
 		default:
 			awaited = append(awaited, voter)
@@ -158,13 +163,17 @@ func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64) tes
 	if len(awaited) > 0 && n.read.isDue(now, idleRepeat/2) {
 		n.send(awaited, panel.Note{View: n.view, Sealed: true})
 	}
+	if now.Sub(n.readSince) >= quietAfter {
+		n.overdue = awaited
+	}
+	n.incomplete = said == unreadable || len(voters) == 0 || !v.present.Noted
 	switch {
-	case len(awaited) > 0 && now.Sub(n.readSince) < keepTime:
+	case len(awaited) > 0:
 		return unread
-	case len(awaited) > 0 || len(voters) == 0 || !v.present.Noted:
+	case n.incomplete:
 		return unreadable
 	}
-	return said
+	return noneNoted
 }
 
 func (n *notes) hasRestarted(v panel.Voter) bool {

@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -83,4 +85,58 @@ func TestAForgedNoteCommitsNothing(t *testing.T) {
 	w.start(w.nodes[0])
 	w.start(w.nodes[1])
 	w.await("the loss", 2*patience, func(n *node) bool { return n.Err() == ErrLost && n.Commits() == 0 })
+}
+
+func TestASurvivorWaitsForASilentRelayThatMayHaveANote(t *testing.T) {
+	w := joined(t, 1, 1, 2)
+	w.openAll()
+	w.vote(w.at(2, 0))
+	w.vote(w.at(2, 1))
+	w.pass(time.Second)
+	w.relays.misses = func(site mesh.Site, id uint8, _ panel.Question) bool { return site == siteAt(1) && id == 1 }
+	w.amnesia = true
+	w.start(w.at(0, 0))
+	w.start(w.at(1, 0))
+	w.pass(3 * keepTime)
+	w.each(func(n *node) {
+		if f := n.Suspect(w.now); !strings.Contains(f.Detail, "relay 1 of site3") {
+			t.Errorf("%v says that it waits for %v", n.host, f)
+		}
+	})
+	w.relays.misses = nil
+	w.await("the next view", patience, func(n *node) bool { return inView(n) && n.Next() == era })
+	w.commitOne()
+}
+
+// The only note is at a voter that is then dropped. The survivor hears of that from a site that has read the view at a relay.
+func TestASurvivorThatHearsOfAMoveFromAnOutsiderMissesNoCommit(t *testing.T) {
+	c := newClub(t, 4)
+	mover, finder, survivor, outsider := c.at(0, 0), c.at(1, 0), c.at(2, 0), c.roster[3][0]
+	c.cut[outsider], c.cut[c.roster[3][1]] = true, true
+	c.until("the last site is left out", func() bool { return !mover.record.sites().Has(3) })
+	c.run(time.Second)
+
+	dropped := func(site mesh.Site, id uint8) bool { return site == 1 && id == 0 }
+	c.relays.misses = func(site mesh.Site, id uint8, q panel.Question) bool { return q.Note.Count > 0 || dropped(site, id) }
+	c.drops = func(from, to mesh.Host) bool { return to.Site == 1 && c.hosts[from].views.stamp.Newest > 0 }
+	c.vote(mesh.SetOf(0, 1, 2))
+	c.until("the move has begun", func() bool { return survivor.views.stamp.Newest > 0 })
+	c.relays.misses = func(site mesh.Site, id uint8, q panel.Question) bool { return q.Note.Count > 0 && !dropped(site, id) }
+	c.drops = func(from, to mesh.Host) bool {
+		return to.Site != from.Site && to.Site != 0 && (to.Site != 1 || finder.Commits() == 0)
+	}
+	c.until("the move has ended", func() bool { return mover.views.stamp.Oldest > 0 })
+
+	c.cut[outsider] = false
+	c.drops = func(from, to mesh.Host) bool {
+		return to.Site >= 2 && (from.Site < 2 || c.hosts[outsider].views.stamp.Oldest == 0)
+	}
+	c.until("the survivor has heard so", func() bool { return survivor.views.stamp.Oldest > 0 })
+	c.mail, c.drops = nil, nil
+	c.start(0)
+	c.start(1)
+	c.until("the step has ended", func() bool { return survivor.Next() > 0 })
+	if finder.Commits() != 1 || survivor.Commits() != 1 {
+		t.Errorf("one site was told of %d commits, and the survivor of %d", finder.Commits(), survivor.Commits())
+	}
 }

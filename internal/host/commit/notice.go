@@ -83,7 +83,8 @@ type news struct {
 	postscript postscript `since:"3"`
 
 	orphaned  bool `since:"3"` // from a delegate: see revival.go
-	abdicated bool `since:"3"` // likewise, to its hosts
+	abdicated bool `since:"3"` // likewise
+	urgent    bool `since:"3"` // likewise
 }
 
 // decodeNotice parses a notice. The result does not refer to b.

@@ -23,7 +23,7 @@ func (r *reformer) reform(past *memory) bool {
 	m := r.host
 	v := &m.views
 	if m.site == 0 && m.inView() && !v.sealed {
-		v.move(m.now, r.seatedNews)
+		v.move(m.now, r.seatedNews, func() panel.View { return m.gathering.draft(m.view, m.ledger) })
 	}
 	if v.wiped() {
 		m.failure = lost

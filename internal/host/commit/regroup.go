@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -15,7 +16,7 @@ import (
 func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool) {
 	e, v := d.host, &d.host.views
 	if a.members[0].seat.Site() == a.self {
-		v.move(a.now, d.memberNews(a))
+		v.move(a.now, d.memberNews(a), e.record.draft)
 	}
 	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
 	d.site.prepared = v.maySeal()
@@ -172,6 +173,8 @@ func (e *Elastic) follow(n *notice) {
 func (e *Elastic) heedFence() {
 	switch {
 	case !e.views.fenced || e.failure != healthy:
+	case e.orphaned && (e.delegate != nil || e.post.hears(e.post.locals[0])): // it is a revival's, which may take any time
+		e.views.fencedAt, e.views.reachedAt = time.Time{}, time.Time{}
 	case e.own.voted && e.decided == e.Next() && !e.views.heardOut(e.post.now, e.cfg.Reading):
 	case e.standing.seat == 0 || e.site.team != e.standing.seat:
 		now := e.post.now

@@ -11,10 +11,11 @@ import (
 // relays is a Cluster with two at each site, which answer at once.
 type relays struct {
 	rand    *rand.Rand
-	hosts   []int                               // by site, if a test needs founders to look at other sites
-	failed  bool                                // some relay has stopped or restarted
-	ignored panel.Verb                          // none answers it
-	lie     func(panel.Question, *panel.Answer) // if set, it may change each answer
+	hosts   []int                                       // by site, if a test needs founders to look at other sites
+	failed  bool                                        // some relay has stopped or restarted
+	ignored panel.Verb                                  // none answers it
+	lie     func(panel.Question, *panel.Answer)         // if set, it may change each answer
+	misses  func(mesh.Site, uint8, panel.Question) bool // if set, it says which questions a relay does not get
 	at      [mesh.MaxSites][2]relay
 }
 
@@ -48,7 +49,7 @@ func (r *relays) wipe(site mesh.Site, id uint8) {
 
 func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answer) {
 	for id, relay := range r.at[site] {
-		if relay.Acceptor != nil && q.Verb != r.ignored && q.IsFor(uint8(id)) {
+		if relay.Acceptor != nil && q.Verb != r.ignored && q.IsFor(uint8(id)) && (r.misses == nil || !r.misses(site, uint8(id), q)) {
 			a := relay.Answer(q)
 			a.Note = relay.notes[q.Run]
 			a.Note.Merge(q.Note)

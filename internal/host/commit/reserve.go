@@ -52,12 +52,17 @@ func (d *delegate) inReserve() (hosts hostList) {
 		if n != nil {
 			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.wouldKeep() && n.standing.holds == e.Commits()+1) || (lately && n.standing.seat != 0 && n.standing.health != resigned))
 		}
-		inDoubt := seated && e.standing.seat == 0 && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
-		if keeps && !inDoubt && e.post.now.Sub(c.heard) < keepTime {
+		if keeps && (!d.doubts(c) || d.revival.abdicated || d.revival.urgent) && e.post.now.Sub(c.heard) < keepTime {
 			hosts = append(hosts, c.host)
 		}
 	}
 	return hosts
+}
+
+// doubts reports whether a host has voted through a delegate that has gone. Its caller shares no state until it is told the outcome.
+func (d *delegate) doubts(c *contact) bool {
+	e, n := d.host, c.last
+	return e.record.sites().Has(e.cfg.Self.Site) && e.standing.seat == 0 && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
 }
 
 func (e *Elastic) ownReserve() hostList {

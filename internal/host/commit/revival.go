@@ -14,13 +14,15 @@ import (
 // Nobody is left who may propose a view. So the members' other hosts put their parts in reserve too, every site catches up from the
 // reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
 // fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
+// A host that has voted can be excluded only then. If its part is needed, its site stops the old run before it is level.
 
 // revival is a delegate's part in that, in one round.
 type revival struct {
 	readyAt   time.Time // since when its site has been level
 	founding  *naming.Founding
 	failed    bool
-	abdicated bool // it had a seat, and gave that up without voting
+	abdicated bool // the open step cannot commit: it gave up its seat without voting, or an heir has stopped the run
+	urgent    bool // some part is only at hosts of its site that are in doubt
 }
 
 // mayCommit reports whether a record has seats enough.
@@ -34,10 +36,17 @@ func (d *delegate) lastWord(a *assembly) testimony {
 		return unreadable
 	case !e.mayCommit(&e.record):
 		return noneNoted
-	case v.stamp.Oldest != 0: // a note may have been left with a panel that has been dropped
+	}
+	return e.readAllNotes()
+}
+
+// readAllNotes reads every member's. It waits for no voter once another has shown that it cannot say.
+func (e *Elastic) readAllNotes(others ...panel.Panel) testimony {
+	said := e.views.readNotes(e.post.now, e.record.sites(), e.Commits(), others...)
+	if e.views.notes.incomplete {
 		return unreadable
 	}
-	return v.readNotes(a.now, a.all, e.Commits())
+	return said
 }
 
 // stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
@@ -78,6 +87,7 @@ func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
 func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 	e, found := d.host, unread
 	told := d.hearsOfOrphanage(func(*notice) bool { return true })
+	d.reviewDoubts(a)
 	survives := a.gone == a.all && d.stateSurvives()
 	if a.gone == a.all && (survives || told) {
 		found = d.lastWord(a)
@@ -88,25 +98,38 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 		d.site.word = f.Word()
 	}
 	e.orphaned = d.site.orphaned || (told && hopeful)
-	if !d.site.orphaned || !d.isLevel(&d.site) {
+	if !d.site.orphaned || !d.mayFound(&d.site) {
 		d.revival.readyAt = time.Time{}
 		return hopeful, false
 	}
 	return true, d.isHeir() && d.revive(a)
 }
 
+// reviewDoubts finds whether the job needs the hosts of this site that are in doubt, and whether they may be excluded.
+func (d *delegate) reviewDoubts(a *assembly) {
+	r := &d.revival
+	if a.gone != a.all {
+		return
+	}
+	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated })
+	r.urgent = !r.abdicated && slices.ContainsFunc(d.hosts(), d.doubts) && (r.urgent || !d.stateSurvives())
+	d.site.abdicated, d.site.urgent = r.abdicated, r.urgent
+}
+
+func (d *delegate) mayFound(n *news) bool { return n.urgent || d.isLevel(n) }
+
 func (d *delegate) isLevel(n *news) bool {
 	return n.offer.id != 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
 }
 
-// isHeir reports whether this site, which is level, is the one to found the next run. Two that tried at once might end each other's.
+// isHeir reports whether this site, which may, is the one to found the next run. Two that tried at once might end each other's.
 func (d *delegate) isHeir() bool {
 	p := d.host.post
 	goesFirst := func(c *contact) bool {
-		return p.hears(c) && c.latest.orphaned && d.isLevel(&c.latest.news) && c.host.Site < p.cfg.Self.Site
+		return p.hears(c) && c.latest.orphaned && d.mayFound(&c.latest.news) && c.host.Site < p.cfg.Self.Site
 	}
 	rival := func(c *contact) bool { return goesFirst(c) && c.latest.revives() }
-	if f := d.revival.founding; f != nil && f.Word().Stage == 0 && slices.ContainsFunc(p.remotes, rival) { // they began on two sides of a partition
+	if f := d.revival.founding; f != nil && f.Word().Stage == 0 && f.LastViews() == nil && slices.ContainsFunc(p.remotes, rival) { // they began on two sides of a partition
 		d.revival.founding, d.site.word = nil, naming.Word{}
 	}
 	announced := p.now.Sub(firstTime(&d.revival.readyAt, p.now)) >= steadyTime
@@ -116,7 +139,7 @@ func (d *delegate) isHeir() bool {
 // revive works towards that run, and reports whether it has begun.
 func (d *delegate) revive(a *assembly) bool {
 	e, r := d.host, &d.revival
-	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.site.offer})
+	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.presentSeat()})
 	next.kept = 0
 	if r.founding == nil {
 		e.cfg.runs++ // or it would take the answers to an earlier founding for its own
@@ -126,39 +149,55 @@ func (d *delegate) revive(a *assembly) bool {
 			gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
 			return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
 		})
+		r.founding.Follow(e.views.run)
 	}
-	draft := e.cfg.marked(next.draft())
-	if slices.ContainsFunc(r.founding.Running(), e.mayHaveGoneOn) {
-		r.failed = true
+	founding := r.founding
+	if !d.leftAsKnown(founding.Running()) {
 		return false
 	}
-	run, whole, done := r.founding.Advance(a.now, draft, make([]naming.Word, 1))
-	d.site.word, d.awaited = r.founding.Word(), e.cfg.faultOf(r.founding.Wait())
-	last, fenced := r.founding.LastViews(e.views.run)
-	r.failed = r.founding.Replaced() || (done && !fenced) || slices.ContainsFunc(last, e.mayHaveGoneOn)
-	founding := r.founding
-	if !done || r.failed || !e.learn(run, e.views.secret, whole) {
+	run, whole, done := founding.Advance(a.now, e.cfg.marked(next.draft()), make([]naming.Word, 1))
+	d.site.word, d.awaited, r.failed = founding.Word(), e.cfg.faultOf(founding.Wait()), founding.Replaced()
+	if r.failed || founding.LastViews() == nil || !d.leftAsKnown(founding.LastViews()) {
+		return false
+	}
+	r.abdicated = true
+	if !done || !d.isLevel(&d.site) || !e.learn(run, e.views.secret, whole) {
 		return false
 	}
 	e.views.keeper.Inherit(founding)
 	return true
 }
 
-// mayHaveGoneOn reports whether a view that a relay has may have decided what a revival from this host's record would undo.
-func (e *Elastic) mayHaveGoneOn(v panel.View) bool {
+// leftAsKnown reports whether some views that relays have are known to have decided nothing that a revival would undo. If one may have, that fails.
+func (d *delegate) leftAsKnown(views []panel.View) bool {
+	for _, v := range views {
+		if said := d.host.beyondRecord(v); said != noneNoted {
+			d.revival.failed = said != unread
+			return false
+		}
+	}
+	return true
+}
+
+// beyondRecord returns what can be told of a view's commits, beyond those in this host's record.
+func (e *Elastic) beyondRecord(v panel.View) testimony {
 	r, err := wire.Decode[record](v.State)
 	seat, _ := r.seatOf(e.cfg.Self.Site)
 	switch own := &e.record; {
 	case v.Number == 0:
-		return false
+		return noneNoted
 	case err != nil || r.job != own.job || r.steps.commits > own.steps.commits || len(r.seats) == 0:
-		return true
+		return unreadable
 	case Jumps(r.round, own.round), seat.delegate == e.post.incarnation && len(r.seats) == 1: // one that is long past, or its own from an earlier try
-		return false
+		return noneNoted
 	case Jumps(own.round, r.round) || Jumps(own.steps.next, r.steps.next):
-		return true
+		return unreadable
+	case !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.stamp):
+		return noneNoted
+	case v.Number == e.views.stamp.View: // it has missed a move
+		return e.readAllNotes(v.Panels...)
 	}
-	return e.mayCommit(&r) && seat.delegate != e.post.incarnation && v.Stamp().After(e.views.stamp)
+	return unreadable
 }
 
 // abdicates gives up this delegate's seat, if no member can be mended and the job could be revived. The next view would end it.

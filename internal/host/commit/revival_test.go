@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // orphan leaves all but the first site out, cuts the third off, and has the second draw level once the first has restarted.
@@ -18,12 +19,65 @@ func orphan(t *testing.T, meanwhile func(*club)) *club {
 	meanwhile(c)
 	c.start(0)
 	c.run(time.Second)
-	heir := mesh.SetOf(1)
-	c.each(heir, func(e *Elastic) { e.Hold(c.now, 0) })
-	c.run(20 * clubTick)
-	c.each(heir, func(e *Elastic) { e.Ready(c.now) })
+	c.drawLevel(mesh.SetOf(1))
 	c.run(5 * time.Second)
 	return c
+}
+
+func (c *club) drawLevel(sites mesh.SiteSet) {
+	c.each(sites, func(e *Elastic) { e.Hold(c.now, 0) })
+	c.run(20 * clubTick)
+	c.each(sites, func(e *Elastic) { e.Ready(c.now) })
+}
+
+// rivalHeirs orphans a job of four sites, whose hosts then hear no other site's. All still reach the relays.
+func rivalHeirs(t *testing.T) *club {
+	c := newClub(t, 4)
+	c.relays.hosts = []int{2, 2, 2, 2}
+	c.each(mesh.SetOf(1, 2, 3), func(e *Elastic) { e.Resign(c.now) })
+	c.run(time.Second)
+	c.start(0)
+	c.run(time.Second)
+	c.drops = func(from, to mesh.Host) bool { return from.Site != to.Site }
+	c.run(2 * time.Second)
+	return c
+}
+
+func TestOnlyOneOfTwoHeirsEverCommits(t *testing.T) {
+	heirs := mesh.SetOf(2, 3)
+	for both := range mesh.Site(16) {
+		c, missed := rivalHeirs(t), map[mesh.Site]mesh.Site{2: both / 4, 3: both % 4}
+		c.relays.misses = func(site mesh.Site, _ uint8, q panel.Question) bool {
+			return q.Verb == panel.Claim && site == missed[q.View.Seats[0].Delegate.Host.Site]
+		}
+		c.drawLevel(heirs)
+		c.run(5 * time.Second)
+		c.vote(heirs)
+		if c.at(2, 0).Commits() > 0 && c.at(3, 0).Commits() > 0 {
+			t.Errorf("both have committed, if their claims miss the sites %v", missed)
+		}
+	}
+}
+
+func TestAJobThatWasRevivedAndClosedIsNotRevivedAgain(t *testing.T) {
+	c := rivalHeirs(t)
+	first, second, old := mesh.SetOf(2), mesh.SetOf(3), c.at(3, 0).views.run
+	c.relays.ignored, c.cut[c.roster[3][0]] = panel.End, true
+	c.drawLevel(first)
+	c.run(3 * time.Second)
+	c.relays.ignored = 0
+	c.run(time.Second)
+	c.vote(first)
+	c.each(first, func(e *Elastic) { e.Leave(c.now) })
+	c.until("its run is closed", c.at(2, 0).views.keeper.Closed)
+	clear(c.cut)
+	c.relays.misses = func(_ mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.Check && q.Run == old }
+	c.drawLevel(second)
+	c.run(5 * time.Second)
+	c.vote(second)
+	if a, b := c.at(2, 0).Commits(), c.at(3, 0).Commits(); a != 1 || b != 0 {
+		t.Errorf("the first heir has committed %d steps, and the second %d", a, b)
+	}
 }
 
 func TestAHostThatMissedARevivalStopsAlone(t *testing.T) {

@@ -175,6 +175,7 @@ func (v *views) answered(now time.Time, a *panel.Answer) bool {
 
 // keep has the site's relays hold the view, and returns any later one that a relay has shown.
 func (v *views) keep(now time.Time) (later panel.View, ok bool) {
+	v.notes.overdue = nil
 	v.keeper.Keep(now, v.run, v.present)
 	v.keeper.Tick(now)
 	v.fenced = v.fenced || v.keeper.Replaced()
@@ -227,7 +228,8 @@ func (v *views) unlisted(voter panel.Voter) bool {
 }
 
 // move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
-func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
+// A member that requires the new panel has told of its commits too. So the state that goes with that panel alone has all that were noted only on the old.
+func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews, draft func() panel.View) {
 	required, stale := true, false
 	for _, seat := range v.present.Seats {
 		n := newsOf(seat.Delegate.Host.Site)
@@ -241,7 +243,11 @@ func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
 	if required && (stale || len(v.mover.Awaited()) > 0) {
 		wanted = v.liveVoters(v.present.Sites(), newsOf)
 	}
-	v.require(v.mover.Advance(now, v.dated(v.present), wanted, required, v.keeper.Vouched()))
+	moved := v.mover.Advance(now, v.dated(v.present), wanted, required, v.keeper.Vouched())
+	if moved.Stamp().Oldest != v.stamp.Oldest {
+		moved.State = draft().State
+	}
+	v.require(moved)
 }
 
 // dated returns a view that is about to get voters or seats from this host's cluster file.
@@ -319,10 +325,11 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 
 // changeWait returns the relays that a change of view has long been waiting for, if it has.
 func (v *views) changeWait(cfg *Config) Fault {
+	noted := cfg.awaiting(v.notes.overdue, "relays may know if the last step committed; if they are dead, start or remove them")
 	if v.wished != change {
-		return Fault{}
+		return noted
 	}
-	return cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks").
+	return noted.or(cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks")).
 		or(cfg.faultOf(v.keeper.SuccessorWait(v.present)))
 }
 

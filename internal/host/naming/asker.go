@@ -17,6 +17,8 @@ type Config struct {
 	Ask     func(mesh.Site, panel.Question)
 	Cluster Cluster
 	Paused  time.Duration // for how long the process had been, before it joined the job
+
+	heir bool // see heir.go
 }
 
 // Cluster is what a host knows of its surroundings.

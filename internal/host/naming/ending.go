@@ -23,6 +23,7 @@ type ending struct {
 	record     panel.Record // with the latest stored view
 	successors []panel.View
 	heard      attendance
+	told       attendance         // those that know it to be over
 	saved      map[relay][]uint64 // the copies of those whose fences are on their disks
 	holds      map[relay]hold
 	done       bool
@@ -37,10 +38,13 @@ type hold struct {
 
 func newEnding(cfg *Config, id uint64, known panel.Record) *ending {
 	known.Gone = append(slices.Clip(known.Gone), cfg.Self) // a founder is in no earlier run
-	return &ending{asker: asker{cfg: cfg, id: id}, record: known, heard: attendance{}, saved: map[relay][]uint64{}, holds: map[relay]hold{}}
+	return &ending{asker: asker{cfg: cfg, id: id}, record: known, heard: attendance{}, told: attendance{}, saved: map[relay][]uint64{}, holds: map[relay]hold{}}
 }
 
 func (e *ending) take(a *panel.Answer) {
+	if a.Standing.Finished() {
+		e.told.note(&e.asker, a.Voter)
+	}
 	if a.Verb != panel.Fence || a.Standing < panel.Fenced {
 		return
 	}
@@ -85,13 +89,14 @@ func (e *ending) views() []panel.View {
 // advance returns what it is waiting for, unless the run has ended. Some relay of the founders' sites has named that.
 func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 	if e.done {
-		return Wait{}
+		return e.confirm(now)
 	}
 	r, sites := &e.record, founders
 	var wait Wait
 	for _, v := range e.views() {
 		sites, wait = sites|e.cfg.keepers(v, r.Elastic || e.cfg.Elastic), wait.or(e.lack(v))
 	}
+	wait = wait.or(awaitRelays(toInherit, e.cfg.lackOfMostSites(e.heard.has)))
 	if !e.known() {
 		wait = Wait{Site: e.cfg.site(), For: "an earlier run of this name is being ended"}
 	}
@@ -107,7 +112,7 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 		return wait
 	}
 	e.done, e.fenced = true, !r.Standing.Finished()
-	return Wait{}
+	return e.confirm(now)
 }
 
 // fence only reads the record at first, if it has none: a relay that was fenced with no view would hide the run from later founders.

@@ -55,7 +55,8 @@ type Founding struct {
 	touched         time.Time // when one of its relays had last answered
 	inTouch, absent bool
 
-	word Word
+	legacy legacy
+	word   Word
 	attempt
 }
 
@@ -90,8 +91,8 @@ func (f *Founding) Word() Word { return f.word }
 // Quit reports whether this delegate has agreed that a run be ended. It must never enter one of those.
 func (f *Founding) Quit(run panel.RunID) bool { return f.quit[run] }
 
-// Replaced reports whether other founders have ended this run before it began.
-func (f *Founding) Replaced() bool { return f.replaced }
+// Replaced reports whether other founders have ended this run before it began, or the one that it was to follow.
+func (f *Founding) Replaced() bool { return f.replaced || f.legacy.forfeit }
 
 // Wait returns what the last Advance waited for, unless that was only another founder.
 func (f *Founding) Wait() Wait { return f.wait }
@@ -105,15 +106,6 @@ func (f *Founding) Running() (views []panel.View) {
 		views = append(views, running(r)...)
 	}
 	return views
-}
-
-// LastViews returns those in which an earlier run may have been when this founding stopped it. It reports false if
-// that is yet to be done, or if the run was over before its views could be found.
-func (f *Founding) LastViews(run panel.RunID) (views []panel.View, ok bool) {
-	if e := f.endings[run]; e != nil && e.fenced {
-		return e.views(), true
-	}
-	return nil, false
 }
 
 // Advance does what is due. The draft is the first view but for its number and panel; it has no seats unless every founder is ready.
@@ -140,7 +132,11 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 	if !all(claimed) {
 		return run, first, false
 	}
-	if found := f.echo(words); len(found) > 0 && (!all(echoed) || !f.end(now, found, draft.Sites(), words)) {
+	if found := f.echo(words); f.cfg.heir {
+		if !f.endAsHeir(now, found, draft.Sites(), words) {
+			return run, first, false
+		}
+	} else if len(found) > 0 && (!all(echoed) || !f.end(now, found, draft.Sites(), words)) {
 		return run, first, false
 	}
 	first = firstView(draft, words)
@@ -175,6 +171,9 @@ func (f *Founding) begin(draft panel.View, words []Word, own int) {
 		words[own].Attempt++
 	}
 	if run != f.word.Run {
+		if held := f.legacy.holder; held != (panel.RunID{}) {
+			f.legacy.forerunner, f.quit[held] = held, true
+		}
 		f.word = Word{Attempt: words[own].Attempt, Run: run}
 		f.attempt = attempt{granted: grants{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
 		f.vigil = vigil{asker: asker{cfg: &f.cfg, id: f.newAsker()}, checks: map[checkedAt]uint32{}}
@@ -222,8 +221,12 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 	if len(missing) > 0 {
 		f.wait = f.wait.or(Wait{Site: missing[0].site, For: "its relays take no new job: " + f.refusal.String()})
 	}
+	asked := sitesOf(f.cfg.registrars(site))
+	if f.cfg.heir {
+		asked, f.wait = f.cfg.everySite().With(site), f.wait.or(awaitRelays(toInherit, f.cfg.lackOfMostSites(f.granted.has)))
+	}
 	if f.wait.Exists() {
-		f.claim.tick(now, sitesOf(f.cfg.registrars(site)), leastGap)
+		f.claim.tick(now, asked, leastGap)
 		f.due = earlier(f.due, f.claim.due)
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 //
 //	the fact            is written at                         and read at
 //	a run exists        a claim quorum (lackOfClaim)          the same
+//	an heir, its ends   most sites (lackOfMostSites)          the same
 //	its latest panel    a voter of each site, or three        whole sites, or all witnesses
 //	                    witnesses (lackOfSpread)              but one (lackOfLatest)
 //	a view's successor  a quorum of that (package succession) half of it (lackOfPanel)
@@ -70,6 +71,26 @@ func (c *Config) lackOfRegistrars(answered func(relay) bool) []relay {
 	all := c.registrars(c.site())
 	missing := without(all, answered)
 	if isQuorum(len(all)-len(missing), all) {
+		return nil
+	}
+	return missing
+}
+
+// lackOfMostSites is for an heir. It returns relays that have yet to answer, until over half of the sites have a quorum of their registrars.
+func (c *Config) lackOfMostSites(answered func(relay) bool) (missing []relay) {
+	if !c.heir {
+		return nil
+	}
+	balance := 0
+	for _, site := range sitesOf(c.relaysOf(c.everySite())).Sites() {
+		all := c.registrars(site)
+		if silent := without(all, answered); isQuorum(len(all)-len(silent), all) || len(silent) == 0 {
+			balance++
+		} else {
+			balance, missing = balance-1, append(missing, without(silent, func(r relay) bool { return slices.Contains(missing, r) })...)
+		}
+	}
+	if balance > 0 {
 		return nil
 	}
 	return missing

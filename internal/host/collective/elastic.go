@@ -98,6 +98,10 @@ func (e *Elastic) membership() membership {
 
 // follow acts on whatever the ledger has decided. That may lead it to decide more.
 func (e *Elastic) follow(now time.Time) {
+	e.noteGroups(e.job.groups)
+	if e.catchUp != nil {
+		e.noteGroups(e.catchUp.groups)
+	}
 	for again := true; again; again = e.seen != e.membership() {
 		if e.catchUp != nil {
 			e.catchUp.conclude() // first: the team may have ended just after all its hosts held a step
@@ -110,6 +114,12 @@ func (e *Elastic) follow(now time.Time) {
 			e.catchUp.advance(now)
 		}
 		e.serveLate(now)
+	}
+}
+
+func (e *Elastic) noteGroups(groups []uint32) {
+	for _, group := range groups {
+		e.ledger.NoteGroup(group)
 	}
 }
 

@@ -26,6 +26,7 @@ func (e *Elastic) lapse(now time.Time) {
 		s = nil
 	}
 	if !e.current || e.applied != l.Commits || (s != nil && (s.abandoned || !s.rerunnable())) {
+		e.beginLateReserve()
 		e.fallBehind(now)
 		return
 	}

@@ -97,6 +97,9 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 func (s *Step) failReplay(now time.Time) {
 	e := s.job.elastic
 	e.leastState = min(e.applied+1, e.ledger.Commits())
+	if s.unserved {
+		e.beginLateReserve()
+	}
 	e.fallBehind(now)
 }
 

@@ -19,6 +19,12 @@ func (e *Elastic) beginReserve(was membership) {
 	}
 }
 
+// beginLateReserve is for one that was only late, and has had to give up its step.
+func (e *Elastic) beginLateReserve() {
+	e.ledger.KeepReserve()
+	e.beginReserve(membership{member: true})
+}
+
 // closeReserve is for a caller that is about to load another state. It must have shared all of its own by now.
 func (e *Elastic) closeReserve(groups []uint32) {
 	if e.reserve == nil || slices.ContainsFunc(groups, e.StateWanted) {

@@ -177,7 +177,7 @@ func (d *delegate) sumUpOutsider() {
 	if d.hesitates() {
 		d.site.stage = absent
 	}
-	if d.sumUpTeam([]standing{d.host.standing}, d.hosts()) {
+	if !d.mendsItsSite() && d.sumUpTeam([]standing{d.host.standing}, d.hosts()) {
 		d.site.offer = d.presentSeat()
 	}
 	d.site.standing.late = d.host.standing.late

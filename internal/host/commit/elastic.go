@@ -64,6 +64,7 @@ type Elastic struct {
 	met        uint64    // the last other founding that it has heard,
 	metAt      time.Time // and since when
 	orphaned   bool      // see revival.go
+	groups     uint64    // one more than the highest that any host is known to have
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
@@ -475,7 +476,7 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
-		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.news())
+		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.ownWord())
 	}
 	return nil
 }
@@ -525,6 +526,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 		p.founded = founded
 	}
 	e.follow(n)
+	e.groups = max(e.groups, n.groups)
 	if !n.vacant {
 		e.views.hearSecret(&e.cfg.Config, &n.viewNews)
 	}
@@ -640,15 +642,24 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 	e.standing, e.site, e.post.claim.established = standing{}, siteNews{}, false
 	if !e.lapse(seated) {
 		e.exclusions++
-		e.reserve = e.Commits() + 1
+		e.KeepReserve()
 	}
 	e.post.renew()
 }
 
 // news returns what this host tells everyone.
 func (e *Elastic) news() news {
-	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve(),
+	return news{failure: e.failure, record: e.record, groups: e.groups, viewNews: e.views.viewNews, whole: &e.views.present, inReserve: e.ownReserve(),
 		postscript: e.cfg.postscriptTo(&e.views.viewNews)}
+}
+
+// ownWord is news for a host that is no contact. A plain host adds whether it has a seat, since its delegate may be away.
+func (e *Elastic) ownWord() news {
+	n := e.news()
+	if e.delegate == nil {
+		n.standing = standing{seat: e.standing.seat, health: e.standing.health}
+	}
+	return n
 }
 
 // tellDelegate sends a plain host's state to its delegate.
@@ -659,6 +670,6 @@ func (e *Elastic) tellDelegate() {
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {
-		e.post.askAround(e.news(), e.own.opened) // without its delegate, a host can still learn its fate
+		e.post.askAround(e.ownWord(), e.own.opened) // without its delegate, a host can still learn its fate
 	}
 }

@@ -17,7 +17,7 @@ import (
 // askTime is how long hosts have to answer: several tries on the longest links.
 const askTime = 3 * time.Second
 
-// roll is a founder's question to the hosts that had seats.
+// roll is a founder's question to the hosts that had seats or reserves.
 type roll struct {
 	token        uint32
 	views        []panel.Stamp // that seated them
@@ -43,8 +43,8 @@ func (d *delegate) callRoll() bool {
 		*r = roll{token: p.token(), began: p.now, idle: map[mesh.Host]bool{}}
 		for _, v := range views {
 			seated, _ := wire.Decode[record](v.State) // its delegates are waited for in any case
-			for _, s := range seated.seats {
-				r.hosts = mesh.Merge(r.hosts, s.Hosts, len(r.hosts)+len(s.Hosts))
+			for _, hosts := range seated.holders() {
+				r.hosts = mesh.Merge(r.hosts, hosts, len(r.hosts)+len(hosts))
 			}
 			r.views = append(r.views, v.Stamp())
 		}

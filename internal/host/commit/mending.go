@@ -22,7 +22,7 @@ type wounds struct {
 	// it then tells the other sites, which so learn that this one was whole after those troubles began.
 	outlived mesh.SiteSet
 	lacking  hostList // between delegates: the hosts of the site's seat that are known to have lost the state
-	mending  bool     // from a delegate to its hosts: one that has resigned is to catch up without waiting to be left out
+	mending  bool     // no member is whole, so a host without the state is to catch up without waiting to be left out
 }
 
 // troubled returns the members of several hosts that cannot be heard, or are not fit.
@@ -70,6 +70,7 @@ func (d *delegate) sumUpWounds(a *assembly) {
 	}
 	if member {
 		d.wounds = wounds{outlived: a.troubled(), mending: a.where(a.isFit) == 0 && d.mendable(a)}
+		w.mending = d.wounds.mending
 	} else {
 		w.outlived = 0
 	}
@@ -83,7 +84,7 @@ func (d *delegate) mayHold(a *assembly, m attendee, place int) bool {
 	} else if a.gone.Has(site) {
 		if c := p.speaker(site); c != nil && c.latest.record.job == a.record.job {
 			lacking = c.latest.wounds.lacking
-		} else if c := p.remote(m.seat.Hosts[0]); c == nil || a.now.Sub(c.heard) >= keepTime {
+		} else if c := p.remote(m.seat.Hosts[0]); c == nil || a.now.Sub(later(c.heard, d.reserves[m.seat.Hosts[place]])) >= keepTime {
 			return false
 		}
 	}
@@ -96,19 +97,23 @@ func (d *delegate) mendable(a *assembly) bool {
 		return false
 	}
 	reserves := a.record.reserveSites()
-	sites := slices.Clone(reserves)
-	for _, m := range a.members {
-		sites = append(sites, m.seat.Hosts)
-	}
-	return everyGroup(sites, func(group int) bool {
+	return d.host.everyGroup(a.record.holders(), func(group int) bool {
 		return a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0 ||
 			slices.ContainsFunc(reserves, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
 }
 
+// NoteGroup says that the job has a group.
+func (e *Elastic) NoteGroup(group uint32) { e.groups = max(e.groups, uint64(group)+1) }
+
 // everyGroup reports whether something is true of all. They are dealt to each site's hosts in turn, until all come round together.
-func everyGroup(sites [][]mesh.Host, match func(group int) bool) bool {
-	for group := range maxDealt {
+// Each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
+func (e *Elastic) everyGroup(sites [][]mesh.Host, match func(group int) bool) bool {
+	groups := int(min(e.groups, maxDealt))
+	for _, hosts := range sites {
+		groups = max(groups, len(hosts))
+	}
+	for group := range groups {
 		if group > 0 && !slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return group%len(hosts) != 0 }) {
 			break
 		}
@@ -142,21 +147,39 @@ func (d *delegate) spared(a *assembly, lost mesh.SiteSet) mesh.SiteSet {
 // sumUpMending finds how far the hosts of a member have caught up that have lost the state.
 func (d *delegate) sumUpMending() {
 	e := d.host
-	if e.standing.health == resigned || d.presentSeatID() == e.standing.seat {
-		return
+	if e.standing.health != resigned && d.presentSeatID() != e.standing.seat {
+		d.offerToMend(mend{e.standing.seat, hostList{e.cfg.Self}}, nil)
 	}
+}
+
+// mendsItsSite is sumUpMending for a delegate that is one of those. It reports whether its site is to be mended.
+func (d *delegate) mendsItsSite() bool {
+	e := d.host
+	seat, seated := e.record.seatOf(e.cfg.Self.Site)
+	called := slices.ContainsFunc(e.post.remotes, func(c *contact) bool {
+		return e.post.hears(c) && c.latest.record.job == e.record.job && c.latest.wounds.mending
+	})
+	if !seated || !called || !slices.ContainsFunc(d.hosts(), func(c *contact) bool { return keepsSeat(c, seat.id) }) {
+		return false
+	}
+	d.offerToMend(mend{seat: seat.id}, []standing{e.standing})
+	return true
+}
+
+// offerToMend adds the site's other hosts to those that stay, or to the team.
+func (d *delegate) offerToMend(m mend, team []standing) {
 	var newcomers []*contact
-	var staying hostList
 	for _, c := range d.hosts() {
-		if keepsSeat(c, e.standing.seat) && e.post.hears(c) {
-			staying = append(staying, c.host)
-		} else if !keepsSeat(c, e.standing.seat) {
+		if !keepsSeat(c, m.seat) {
 			newcomers = append(newcomers, c)
+		} else if d.host.post.hears(c) {
+			m.staying = append(m.staying, c.host)
 		}
 	}
-	if len(newcomers) > 0 && d.sumUpTeam(nil, newcomers) && len(staying)+len(newcomers) == len(d.hosts()) {
+	lacking := len(team) + len(newcomers)
+	if lacking > 0 && d.sumUpTeam(team, newcomers) && len(m.staying)+lacking == 1+len(d.hosts()) {
 		d.site.offer = d.presentSeat()
-		d.site.offer.mends = mend{e.standing.seat, append(hostList{e.cfg.Self}, staying...)}
+		d.site.offer.mends = m
 	}
 }
 
@@ -166,6 +189,9 @@ func (d *delegate) addMending(a *assembly, all *applicants) {
 		n := m.news
 		if c := d.host.post.remote(m.seat.Hosts[0]); c != nil && c.latest != nil && c.latest.standing.seat == m.seat.id {
 			all.wants = max(all.wants, c.latest.standing.wants) // even if it has yet to hear of this round
+		}
+		if c := d.host.post.speaker(m.seat.Site()); a.gone.Has(m.seat.Site()) && c != nil && c.latest.offer.mends.seat == m.seat.id {
+			n = &c.latest.news
 		}
 		all.wants = max(all.wants, n.standing.wants)
 		if n.offer.mends.seat == m.seat.id && n.standing.ready && n.standing.holds == d.host.Commits()+1 {

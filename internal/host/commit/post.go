@@ -257,6 +257,11 @@ func (p *post) askAround(n news, opened bool) {
 			p.send(inTurn(s.Hosts[1:], p.sought), address{asks: true}, p.scratch, nil)
 		}
 	}
+	for _, hosts := range n.record.reserveSites() { // they may have to revive the job
+		if p.place != 0 && hosts[0].Site != p.cfg.Self.Site {
+			p.send(hosts[0], address{}, p.scratch, nil)
+		}
+	}
 }
 
 // seek looks for the spares of silent delegates, asking one more host of each such site at every heartbeat. A spare

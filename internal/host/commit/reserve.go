@@ -13,6 +13,9 @@ import (
 // InReserve reports whether this host has no seat, and keeps the state after every commit or may yet be given it by its caller.
 func (e *Elastic) InReserve() bool { return e.standing.seat == 0 && e.reserve == e.Commits()+1 }
 
+// KeepReserve says that it does, though it has not been excluded.
+func (e *Elastic) KeepReserve() { e.reserve = e.Commits() + 1 }
+
 // DropReserve says that it does not.
 func (e *Elastic) DropReserve() { e.reserve = 0 }
 
@@ -33,6 +36,15 @@ func (r *record) reserveSites() (sites [][]mesh.Host) {
 		if x.commits == r.steps.commits && !r.sites().Has(x.site()) {
 			sites = append(sites, x.hosts)
 		}
+	}
+	return sites
+}
+
+// holders returns those and the members'.
+func (r *record) holders() [][]mesh.Host {
+	sites := r.reserveSites()
+	for _, s := range r.seats {
+		sites = append(sites, s.Hosts)
 	}
 	return sites
 }
@@ -72,9 +84,9 @@ func (e *Elastic) ownReserve() hostList {
 	return hostList{e.cfg.Self}
 }
 
-// noteReserve takes in a host's own word, which it gives to the members while its first host is away.
+// noteReserve takes in a host's own word that it has the state, in reserve or with a seat. It gives that to other sites while its first host is away.
 func (d *delegate) noteReserve(from mesh.Host, n *notice) {
-	if n.record.job == d.host.record.job && n.place != 0 && len(n.inReserve) > 0 {
+	if n.record.job == d.host.record.job && n.place != 0 && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)) {
 		d.reserves[from] = d.host.post.now
 	} else {
 		delete(d.reserves, from)

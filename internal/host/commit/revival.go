@@ -52,16 +52,13 @@ func (e *Elastic) readAllNotes(others ...panel.Panel) testimony {
 // stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
 func (d *delegate) stateSurvives() bool {
 	e := d.host
-	sites := append(e.record.reserveSites(), d.presentSeat().Hosts)
-	for _, s := range e.record.seats {
-		sites = append(sites, s.Hosts)
-	}
+	sites := append(e.record.holders(), d.presentSeat().Hosts)
 	for _, c := range e.post.remotes {
 		if e.post.hears(c) && c.latest.offer.id != 0 && len(c.latest.inReserve) > 0 {
 			sites = append(sites, c.latest.offer.Hosts)
 		}
 	}
-	return everyGroup(sites, func(group int) bool {
+	return e.everyGroup(sites, func(group int) bool {
 		return slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
 }
@@ -119,7 +116,7 @@ func (d *delegate) reviewDoubts(a *assembly) {
 func (d *delegate) mayFound(n *news) bool { return n.urgent || d.isLevel(n) }
 
 func (d *delegate) isLevel(n *news) bool {
-	return n.offer.id != 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
+	return n.offer.id != 0 && n.offer.mends.seat == 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
 }
 
 // isHeir reports whether this site, which may, is the one to found the next run. Two that tried at once might end each other's.

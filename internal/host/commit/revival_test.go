@@ -119,3 +119,15 @@ func TestALastDelegateThatHasNotVotedCountsOnItsHostsThatHave(t *testing.T) {
 		t.Errorf("the only holder of a part keeps no reserve, or is told %v", voter.Err())
 	}
 }
+
+func TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain(t *testing.T) {
+	c := orphan(t, func(c *club) { c.relays.ignored = panel.Store })
+	if c.at(1, 0).founding().LastViews() == nil {
+		t.Fatal("it has not ended the run")
+	}
+	c.at(1, 1).Resign(c.now)
+	c.run(2 * askTime)
+	c.relays.ignored = 0
+	c.drawLevel(mesh.SetOf(1))
+	c.until("it has a seat", func() bool { _, seated := c.at(1, 0).View(); return seated })
+}

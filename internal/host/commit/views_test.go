@@ -324,3 +324,30 @@ func TestEverySiteNamesTheRelaysThatOneWaitsFor(t *testing.T) {
 		}
 	})
 }
+
+// A note would hold up the commit too, so these let notes through.
+func missesChecks(_ mesh.Site, _ uint8, q panel.Question) bool {
+	return q.Verb == panel.Check && q.Note.View == 0
+}
+
+func TestASiteVotesOnlyOnceItsCheckHasPassed(t *testing.T) {
+	w := joined(t, 1, 1)
+	w.pass(time.Second)
+	w.relays.misses = missesChecks
+	w.each(w.vote)
+	if w.until(time.Second, knows(0)) {
+		t.Fatal("the step ended with no check")
+	}
+	w.relays.misses = nil
+	w.expect(0, time.Second, 0, 0)
+}
+
+func TestAnElasticSiteVotesOnlyOnceItsCheckHasPassed(t *testing.T) {
+	c := newClub(t, 2)
+	c.relays.misses = missesChecks
+	if c.vote(pair) != 0 {
+		t.Fatal("the step committed with no check")
+	}
+	c.relays.misses = nil
+	c.until("it commits", func() bool { return c.at(0, 0).Commits() == 1 })
+}

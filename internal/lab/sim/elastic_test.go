@@ -16,12 +16,15 @@ import (
 )
 
 // trainElastic starts an elastic job of every host, with one all-reduce for each in every step.
-func (s *script) trainElastic(minSites, stateSize int, compute time.Duration) *elasticJob {
+func (s *script) trainElastic(minSites, stateSize int, compute time.Duration, options ...func(*collective.JobConfig)) *elasticJob {
 	t := training{groups: slices.Max(s.hosts), compute: compute, work: func(uint64, uint32) []collective.Spec {
 		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 64 << 10}}
 	}}
 	cfg := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: slices.Repeat([]int{1}, len(s.hosts)),
 		MinSites: minSites, SliceSize: 8 << 10}
+	for _, set := range options {
+		set(&cfg)
+	}
 	j := s.addElasticJob(cfg, t, len(s.hosts), stateSize)
 	s.commitsAmong(j, s.everySite())
 	return j

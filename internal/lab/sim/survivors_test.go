@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// In each of these, live hosts hold every part of the state throughout.
+
+func (s *script) leaveOut(j *elasticJob, m *machine) {
+	j.withdrawAt(m)
+	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[m.site][0]].elastic.Members().Has(m.site) })
+}
+
+// endSeen ends a first host so that the others know it: its next process is heard, and dies too.
+func (s *script) endSeen(m *machine) {
+	s.restartAll(m)
+	s.wait(500 * time.Millisecond)
+	s.kill(m)
+}
+
+func TestAHostWhoseFirstHostIsLongAwayStillMendsTheJob(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(1, 1000, 2*time.Second)
+	s.kill(s.hostAt[1][1])
+	s.endSeen(s.hostAt[0][0])
+	s.wait(45 * time.Second)
+	s.start(s.hostAt[0][0])
+	s.start(s.hostAt[1][1])
+	s.outlives(j)
+}
+
+func TestAHostWhoseFirstHostIsLongAwayStillRevivesTheJob(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(2, 1000, 20*time.Second)
+	s.wait(time.Second)
+	s.leaveOut(j, s.hostAt[1][1])
+	s.pause(s.hostAt[0][1])
+	s.endSeen(s.hostAt[0][0])
+	s.resume(s.hostAt[0][1])
+	s.wait(45 * time.Second)
+	s.start(s.hostAt[0][0])
+	s.outlives(j)
+}
+
+func TestASiteIsMendedWhoseFirstHostIsNew(t *testing.T) {
+	t.Parallel()
+	for sites := 2; sites <= 3; sites++ {
+		s := begin(t, cluster(sites, 1, 2))
+		j := s.trainElastic(1, 1000, 10*time.Millisecond)
+		for _, hosts := range s.hostAt[1:] {
+			s.kill(hosts[1])
+		}
+		s.restartAll(s.hostAt[0][0])
+		s.commitsAmong(j, mesh.SetOf(0))
+		for _, hosts := range s.hostAt[1:] {
+			s.start(hosts[1])
+		}
+		s.outlives(j)
+	}
+}
+
+func TestAJobIsNotLostForAGroupThatItDoesNotHave(t *testing.T) {
+	t.Parallel()
+	cfg := cluster(2, 1, 2)
+	cfg.hosts[1]++
+	s := begin(t, cfg)
+	j := s.trainElastic(1, 1000, 10*time.Millisecond)
+	s.restartAll(s.hostAt[0][1], s.hostAt[1][2])
+	s.outlives(j)
+}
+
+func TestFoundersJoinAnAddedSiteThatHasTheStateInReserve(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(3, 2, 1))
+	j := s.trainElastic(3, 1000, 20*time.Second)
+	s.wait(time.Second)
+	s.partition(mesh.SetOf(2), true)
+	s.until("it is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(2) })
+	s.wait(time.Second)
+	s.kill(s.hostAt[0][0])
+	s.kill(s.hostAt[1][0])
+	s.partition(mesh.SetOf(2), false)
+	s.wait(5 * time.Second)
+	j.founders = 2
+	s.start(s.hostAt[0][0])
+	s.start(s.hostAt[1][0])
+	s.outlives(j)
+}
+
+func TestALateSiteThatHasGivenUpItsStepKeepsAReserve(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(3, 2, 1))
+	j := s.trainElastic(3, 1000, 10*time.Millisecond, func(cfg *collective.JobConfig) { cfg.Grace = time.Second })
+	j.deadline, s.calm = 5*time.Second, false
+	s.commitsAmong(j, s.everySite())
+	s.wait(time.Second)
+	s.partition(mesh.SetOf(2), true)
+	s.until("it is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(2) })
+	s.wait(3 * time.Second)
+	s.restartAll(s.hostAt[0][0], s.hostAt[1][0])
+	s.wait(5 * time.Second)
+	s.partition(mesh.SetOf(2), false)
+	s.outlives(j)
+}
+
+func TestAJobIsRevivedFromAHostThatHasVoted(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 2, 2))
+	j := s.trainElastic(1, 1000, 10*time.Second)
+	s.wait(time.Second)
+	s.leaveOut(j, s.hostAt[1][1])
+	s.kill(s.hostAt[0][0])
+	voter := j.trainers[s.hostAt[0][1]]
+	s.until("the other host has voted", func() bool { return voter.attempt != nil && voter.attempt.step.Sealed() })
+	s.wait(time.Second)
+	s.start(s.hostAt[0][0])
+	s.outlives(j)
+}
+
+func TestAJobIsRevivedAfterItsPanelHasMoved(t *testing.T) {
+	t.Parallel()
+	for _, unheard := range []bool{false, true} {
+		s := begin(t, cluster(2, 2, 2))
+		j := s.trainElastic(1, 1000, 20*time.Second)
+		s.wait(time.Second)
+		s.leaveOut(j, s.hostAt[1][1])
+		others := []*machine{s.hostAt[0][1], s.hostAt[1][0]}
+		for _, m := range others {
+			s.isolate(m, unheard, false)
+		}
+		s.restartAll(s.relayAt[0][1])
+		s.wait(4 * time.Second)
+		s.restartAll(s.hostAt[0][0])
+		for _, m := range others {
+			s.restore(m)
+		}
+		s.outlives(j)
+	}
+}
+
+// lackQuorumBesideAnEmptyDisk restarts a host while too few relays remember the job, until one comes back.
+func (s *script) lackQuorumBesideAnEmptyDisk() {
+	s.emptyDisk(s.relayAt[0][0])
+	s.kill(s.relayAt[1][1])
+	s.restartAll(s.relayAt[0][0], s.relayAt[0][1], s.hostAt[1][0])
+	s.wait(15 * time.Second)
+	s.start(s.relayAt[1][1])
+}
+
+func TestAFixedJobWaitsBesideOneEmptyDisk(t *testing.T) {
+	s := begin(t, cluster(2, 2, 1))
+	j := s.train(1000, training{compute: time.Second})
+	s.commits(j, 2)
+	s.lackQuorumBesideAnEmptyDisk()
+	s.commits(j, 2)
+	s.expect(!j.lost, "the job was lost")
+}
+
+func TestAnElasticJobWaitsBesideOneEmptyDisk(t *testing.T) {
+	s := begin(t, cluster(2, 2, 1))
+	j := s.trainElastic(1, 1000, time.Second)
+	s.lackQuorumBesideAnEmptyDisk()
+	s.outlives(j)
+}

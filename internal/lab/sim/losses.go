@@ -181,18 +181,13 @@ func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 		last := p.commits[len(p.commits)-1]
 		keepers, lastBegun = keepers|last.members, p.step(last.step).begun
 	}
-	orphaned := !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return j.keptState(p, site, 0) })
-	inDoubt := func(site mesh.Site, group int) bool { // and so keeps no reserve
-		a := j.trainers[j.posts[site][group%len(j.posts[site])]].attempt
-		return orphaned && members.Has(site) && members.Len() >= j.cfg.MinSites && a != nil && a.step.Sealed()
-	}
 	untold := func(site mesh.Site, group int) bool { // it has no reserve, and the last members gave up before they could hear that its state had come
 		t, lost := j.trainers[j.posts[site][0]], j.troubles.places[[2]int{int(site), group % len(j.posts[site])}]
 		return !members.Has(site) && lost >= lastBegun && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
 	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {
-			return j.keptState(p, site, group) && !inDoubt(site, group) && !untold(site, group)
+			return j.keptState(p, site, group) && !untold(site, group)
 		}) {
 			return true
 		}

@@ -58,9 +58,11 @@ func (j *job) helpFor(t *trainer) func() {
 	return nil
 }
 
-// lacksEvidence reports whether a job on these sites rightly says that too few relays could tell later founders of it.
+// lacksEvidence reports whether a job on these sites rightly says that too few relays could tell later founders of it, or say how its last step ended.
 func (w *world) lacksEvidence(f commit.Fault, sites mesh.SiteSet) bool {
-	return (strings.Contains(f.Detail, "a job is founded") && w.mayLackClaim(sites)) || (strings.Contains(f.Detail, "hosts change") && w.lacksHolders(sites))
+	return (strings.Contains(f.Detail, "a job is founded") && w.mayLackClaim(sites)) || (strings.Contains(f.Detail, "hosts change") && w.lacksHolders(sites)) ||
+		(strings.Contains(f.Detail, "the job is revived") && w.lacksMostSites()) ||
+		(strings.Contains(f.Detail, "if the last step committed") && sites.Has(f.Site) && slices.ContainsFunc(w.relayAt[f.Site], w.ailing))
 }
 
 func (j *elasticJob) helpFor(t *elasticTrainer) func() {

@@ -67,13 +67,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 					failures = "20"
 				}
 				where := "seed "
-				if bug == plant.StaleInput {
-					where = "input_test.go"
+				if !strings.HasSuffix(seeds, "Seeds") {
+					where = "_test.go"
 				}
 				cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict, "-failures", failures)
-				if bug == plant.LostByOneDisk { // it shows in one seed of some hundreds, so the usual ones could miss it
-					cmd.Args = append(cmd.Args, "-seeds", "5000")
-				}
 				cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 				out, err := cmd.CombinedOutput()
 				found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)
@@ -98,7 +95,9 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestLaunchSeeds"}
 	case plant.StaleInput: // it shows in only one seed of some hundreds
 		return []string{"GivesItsNewInput"}
-	case plant.LostByOneDisk, plant.ForgottenCause:
+	case plant.LostByOneDisk: // likewise
+		return []string{"TestAFixedJobWaitsBesideOneEmptyDisk", "TestAnElasticJobWaitsBesideOneEmptyDisk"}
+	case plant.ForgottenCause:
 		return []string{"TestSeeds", "TestElasticSeeds"}
 	case plant.ShortGrace, plant.LateFetch:
 		return []string{"TestGraceSeeds"}

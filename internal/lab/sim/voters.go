@@ -90,9 +90,9 @@ func (w *world) mayHaveLostCopies(sites mesh.SiteSet, steady time.Duration) bool
 	return w.mostWeightOf(sites, steady, func(m *machine) bool { return m.spoiltSince(steady) }) > 0.5+slack
 }
 
-// mayHaveLostNotes reports whether some voter can have restarted or failed to answer.
+// mayHaveLostNotes reports whether some voter can have restarted.
 func (w *world) mayHaveLostNotes(sites mesh.SiteSet, steady time.Duration) bool {
-	return w.mostWeightOf(sites, steady, func(m *machine) bool { return w.ailing(m) || m.restartedSince(steady) }) > 0
+	return w.mostWeightOf(sites, steady, func(m *machine) bool { return m.restartedSince(steady) }) > 0
 }
 
 func (m *machine) spoiltSince(t time.Duration) bool {
@@ -143,6 +143,17 @@ func (w *world) mayLackClaim(sites mesh.SiteSet) bool {
 		all := len(own) + len(others)
 		return w.countWell(own, others) < min(all, (all+3)/2)
 	})
+}
+
+// lacksMostSites reports whether that is so of half of the cluster's sites, as no heir can bear.
+func (w *world) lacksMostSites() bool {
+	lacking := 0
+	for site := range w.sites() {
+		if w.mayLackClaim(mesh.SetOf(site)) {
+			lacking++
+		}
+	}
+	return 2*lacking >= len(w.relayAt)
 }
 
 // mayLackEnding reports whether founders may be unable to reach enough relays to end a run on these sites.

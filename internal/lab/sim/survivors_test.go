@@ -15,19 +15,20 @@ func (s *script) leaveOut(j *elasticJob, m *machine) {
 	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[m.site][0]].elastic.Members().Has(m.site) })
 }
 
-// endSeen ends a first host so that the others know it: its next process is heard, and dies too.
-func (s *script) endSeen(m *machine) {
-	s.restartAll(m)
+// endSeen ends hosts so that the others know it: their next processes are heard, and die too.
+func (s *script) endSeen(hosts ...*machine) {
+	s.restartAll(hosts...)
 	s.wait(500 * time.Millisecond)
-	s.kill(m)
+	for _, m := range hosts {
+		s.kill(m)
+	}
 }
 
 func TestAHostWhoseFirstHostIsLongAwayStillMendsTheJob(t *testing.T) {
 	t.Parallel()
 	s := begin(t, cluster(2, 1, 2))
 	j := s.trainElastic(1, 1000, 2*time.Second)
-	s.kill(s.hostAt[1][1])
-	s.endSeen(s.hostAt[0][0])
+	s.endSeen(s.hostAt[0][0], s.hostAt[1][1])
 	s.wait(45 * time.Second)
 	s.start(s.hostAt[0][0])
 	s.start(s.hostAt[1][1])
@@ -88,16 +89,19 @@ func TestFoundersJoinAnAddedSiteThatHasTheStateInReserve(t *testing.T) {
 	s.partition(mesh.SetOf(2), false)
 	s.wait(5 * time.Second)
 	j.founders = 2
+	s.pause(s.hostAt[2][0]) // or it may speak first
 	s.start(s.hostAt[0][0])
 	s.start(s.hostAt[1][0])
+	s.wait(1500 * time.Millisecond)
+	s.resume(s.hostAt[2][0])
 	s.outlives(j)
 }
 
-func TestALateSiteThatHasGivenUpItsStepKeepsAReserve(t *testing.T) {
+func TestALateSiteThatMustGiveUpItsStepKeepsAReserve(t *testing.T) {
 	t.Parallel()
 	s := begin(t, cluster(3, 2, 1))
 	j := s.trainElastic(3, 1000, 10*time.Millisecond, func(cfg *collective.JobConfig) { cfg.Grace = time.Second })
-	j.deadline, s.calm = 5*time.Second, false
+	j.observes = 1
 	s.commitsAmong(j, s.everySite())
 	s.wait(time.Second)
 	s.partition(mesh.SetOf(2), true)

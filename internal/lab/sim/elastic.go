@@ -57,10 +57,10 @@ type past struct {
 	decided     time.Duration // when a commit or a change of members was last heard of first
 	pace        pace
 	lost        bool
-	seen        time.Duration       // first, by any host
-	overtaken   bool                // that host had been replaced, and another founding had come since it started
-	earlier     int                 // foundings
-	replays     map[replayName]bool // whether each committed
+	seen        time.Duration            // first, by any host
+	overtaken   bool                     // that host had been replaced, and another founding had come since it started
+	earlier     int                      // foundings
+	replays     map[replayName]replayEnd // whether each committed
 }
 
 // stepStory is what callers have done in a step that could make it abort.
@@ -216,7 +216,7 @@ func (j *elasticJob) joined(t *elasticTrainer) *past {
 		return j.pasts[id]
 	}
 	p := &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
-		replays: map[replayName]bool{}, earlier: len(j.pasts), seen: j.world.now}
+		replays: map[replayName]replayEnd{}, earlier: len(j.pasts), seen: j.world.now}
 	// Founders cannot wait for a site that they have never been told of.
 	for _, m := range slices.Concat(j.posts...) {
 		switch other := j.trainers[m]; {
@@ -327,6 +327,9 @@ func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
 	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) && !a.step.Replayed() {
 		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
 	}
+	if a.step.Replayed() && j.replayIsTooLong(t, a.commits) {
+		return
+	}
 	if j.world.faults == 0 && !j.ended && !j.abortedReplay.Has(t.site) && !j.mayLoseLateState() {
 		j.world.violate("%v was excluded, though nothing has failed", t.process)
 	}
@@ -347,10 +350,35 @@ type replayName struct {
 func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
 	t := a.trainer
 	name := replayName{t.site, a.team, a.commits}
-	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead && j.posts[t.site][0] == a.firstHost.machine {
+	stays := func(p *process) bool { return !p.dead && j.posts[t.site][0] == p.machine }
+	if first, seen := t.past.replays[name]; seen && first.committed != committed && stays(a.firstHost) && stays(first.firstHost) {
 		j.world.violate("the hosts of site %d disagree on step %d, which they replayed: committed is %v at %v", t.site, a.step.Number(), committed, t.process)
 	}
-	t.past.replays[name] = committed
+	t.past.replays[name] = replayEnd{committed, a.firstHost}
+}
+
+// replayEnd is one host's. Another of its team may have begun the step only after a spare took the first host's post.
+type replayEnd struct {
+	committed bool
+	firstHost *process
+}
+
+// replayIsTooLong reports whether the results that a site lacks are over twice its state's size, and would take its links over 30 s.
+func (j *elasticJob) replayIsTooLong(t *elasticTrainer, applied uint64) bool {
+	lacking, capacity := 0, 0.0
+	for commits := applied; commits < uint64(len(t.past.commits)); commits++ {
+		for group := range j.groups {
+			for _, spec := range j.work(commits, uint32(group)) {
+				lacking += spec.Size
+			}
+		}
+	}
+	for from := range j.world.sites() {
+		if from != t.site {
+			capacity += j.world.links[from][t.site].usual.capacity
+		}
+	}
+	return lacking > 2*j.groups*j.stateSize && float64(lacking) > 30*capacity
 }
 
 func (j *elasticJob) onDuty(t *elasticTrainer) bool {

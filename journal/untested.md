@@ -7,7 +7,7 @@
 | A site that is behind at a `break`, or away at the founders' refusal, gets a misleading error | No test was written |
 | A forwarder resets closed connections past 1 GiB, or exits with an error though nothing was lost | No test that is expected to fail was written |
 | [Diagnoses and captures are off on overloaded machines](bugs/lab-tests-on-an-overloaded-machine.md) | It takes a machine that is overloaded |
-| `TestElasticSeeds -seed 202724` leaves a site out, `TestASiteGetsInBehindASoleMemberOnAVerySlowLink -seed 2` excludes one, and `TestALeadTooSlowEvenForItsCheckupsIsReplaced -seed 14` has failed | A seed's verdict changes with any change of timing. The last two have not been traced |
+| [About one in 2,000 new seeds of the simulator fails](bugs/seeds-that-fail.md) | A seed's verdict changes with any change of timing |
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
 | [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |

@@ -25,8 +25,19 @@ Letting a left-out site propose to the old panel was weighed and dropped. Moves 
 
 **Under PyTorch** there was no reserve. A rank that is excluded now shares its state before it catches up, unless its failed attempt has changed what cannot be put back. That costs one more packing of the state, and `test_elastic_reserves.py` shows it.
 
-**Open.** If the last members were enough to commit, the job is still lost when their panel has moved in that view, a voter has restarted, or a part is only at a host of theirs that has voted.
-So it is if the founding site restarts a host between ending the old run and storing the new one.
+**Three more losses** were fixed later.
+
+- *The panel had moved.* A view that drops a panel [now carries its commits](commit-lost-with-a-dropped-panel.md), so the notes of the panels that are left will do. A site that has missed a move reads those too.
+- *A part was only at a host that had voted.* It can be told *excluded* only once the old run is fenced, and that waited for a site to be level. Its site now fences the run first, if that part is needed.
+- *The founding site lost a host after it had ended the old run.* Its next attempt now follows its last, which it must be the one to fence.
+
+Hosts also stopped three seconds after they had heard of the fence, though the revival was only waiting for a relay. They now wait with it. This costs one field in the notice.
+
+**Open.** The job is lost if the founding site's first host dies between ending the old run and beginning the new one. Relays keep only the id of an ended run, so nobody else can tell that from a revival that has committed and closed.
+
+It is lost too if the last members were enough to commit, and a voter of theirs has restarted: see [the notes](most-first-hosts-restart.md). For a sole member with one relay, a note on disk would not help.
+In one run it commits nothing. In another it is cut off and commits, as it must, and its disk is then put back. The other site sees the same in both.
 
 **Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn`, `TestAnElasticJobOutlivesItsLastMembersFirstHost`, `TestReserveSeeds` and `TestRevivalSeeds` in the simulator, whose judge of losses now counts left-out first hosts too.
 `TestAnElasticJobOutlivesTheFirstHostAndRelayOfASoleMemberThatHasYetToCommit` is expected to fail.
+So is `TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun`. The later fixes have `TestAJobIsRevivedAfterItsPanelHasMoved`, `TestAJobIsRevivedFromAHostThatHasVoted` and `TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain`.

@@ -18,7 +18,12 @@ The first form also hung a fixed job whose relays and one host had restarted, as
 Doing that for a host that was only silent lost a job whose hosts all lived, when the relays' disks were empty too.
 Relays at first kept notes in their cache of runs, and so denied one after thousands of other runs had been asked about (`TestARelayNeverDeniesANoteThatItHasTaken`).
 
-**Open.** If a voter of those sites restarts or dies along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
+**A silent voter** was given up after 30 s, and the job with it. It is now waited for, and named, until it answers, restarts or leaves the cluster file (`TestASurvivorWaitsForASilentRelayThatMayHaveANote`).
+So a relay that is dead for good costs a wait where it used to bring `ErrJobLost`.
+
+**Open.** If a voter of those sites restarts along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
+Notes on disk were weighed again, and not built. To bear one old disk, two must have each note before anyone is told. A site of two relays would then stop for a move of its panel, two seconds, whenever one died, and a site of one would gain nothing.
+A relay cannot record that its disk has hung, so the panel would also have to say which sites save their notes, and move whenever that changed. Each step would wait for a sync.
 
 **Test.** `TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts`, `commit/notes_test.go` and `TestASurvivorThatHasVotedLearnsTheOutcomeFromTheRelays`. The judges of `TestRandomFaults` and of the simulator
-excuse such a loss only if a relay has failed. `TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites` is expected to fail.
+excuse such a loss only if a relay has restarted. `TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites` is expected to fail.

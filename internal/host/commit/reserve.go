@@ -107,9 +107,9 @@ func (d *delegate) mayKeep(hosts []mesh.Host, group int) bool {
 		return false
 	}
 	switch n := c.last; {
-	case n != nil && n.failure != healthy:
+	case n != nil && n.failure != healthy && n.failure != replaced:
 		return false
-	case n == nil || !n.record.exists(): // its first host has restarted, and has yet to speak for the rest
+	case n == nil || !n.record.exists() || n.failure == replaced: // its first host is new, and has yet to speak for the rest
 		return holder != hosts[0]
 	default:
 		unaware := (n.record.sites() &^ p.record.sites()).Has(holder.Site) && !(n.leaving && holder == c.host)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -130,4 +131,16 @@ func TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain(t *testing.T) {
 	c.relays.ignored = 0
 	c.drawLevel(mesh.SetOf(1))
 	c.until("it has a seat", func() bool { _, seated := c.at(1, 0).View(); return seated })
+}
+
+func TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun(t *testing.T) {
+	known.Issue(t, "left-out-site-gives-up-its-state", "never came about that it has a seat")
+	c := orphan(t, func(c *club) {
+		c.relays.ignored = panel.Store
+		clear(c.cut)
+	})
+	c.start(1)
+	c.relays.ignored = 0
+	c.drawLevel(third)
+	c.until("it has a seat", func() bool { _, seated := c.at(2, 0).View(); return seated })
 }

@@ -97,20 +97,29 @@ func TestFoundersJoinAnAddedSiteThatHasTheStateInReserve(t *testing.T) {
 	s.outlives(j)
 }
 
-func TestALateSiteThatMustGiveUpItsStepKeepsAReserve(t *testing.T) {
-	t.Parallel()
-	s := begin(t, cluster(3, 2, 1))
-	j := s.trainElastic(3, 1000, 10*time.Millisecond, func(cfg *collective.JobConfig) { cfg.Grace = time.Second })
-	j.observes = 1
-	s.commitsAmong(j, s.everySite())
-	s.wait(time.Second)
-	s.partition(mesh.SetOf(2), true)
-	s.until("it is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(2) })
-	s.wait(3 * time.Second)
-	s.restartAll(s.hostAt[0][0], s.hostAt[1][0])
-	s.wait(5 * time.Second)
-	s.partition(mesh.SetOf(2), false)
-	s.outlives(j)
+func TestALateSiteThatGivesUpItsStepKeepsAReserve(t *testing.T) {
+	for name, told := range map[string]bool{"before it is told": false, "after": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, cluster(3, 2, 1))
+			j := s.trainElastic(3, 1000, 10*time.Millisecond, func(cfg *collective.JobConfig) { cfg.Grace = time.Second })
+			late := j.trainers[s.hostAt[2][0]]
+			s.partition(mesh.SetOf(2), true)
+			s.until("it is left out", func() bool { return !j.trainers[s.hostAt[0][0]].elastic.Members().Has(2) })
+			s.wait(100 * time.Millisecond)
+			s.kill(s.hostAt[0][0])
+			s.kill(s.hostAt[1][0])
+			s.partition(mesh.SetOf(2), false)
+			s.until("it is told", func() bool { return late.attempt != nil && (!told || !late.elastic.Members().Has(2)) })
+			late.run(func() {
+				j.troubles.sites[2].gaveUp = s.now
+				late.attempt.step.Expire(late.now())
+			})
+			s.wait(5 * time.Second)
+			s.start(s.hostAt[0][0])
+			s.start(s.hostAt[1][0])
+			s.outlives(j)
+		})
+	}
 }
 
 func TestAJobIsRevivedFromAHostThatHasVoted(t *testing.T) {
@@ -124,6 +133,22 @@ func TestAJobIsRevivedFromAHostThatHasVoted(t *testing.T) {
 	s.until("the other host has voted", func() bool { return voter.attempt != nil && voter.attempt.step.Sealed() })
 	s.wait(time.Second)
 	s.start(s.hostAt[0][0])
+	s.outlives(j)
+}
+
+func TestAJobIsRevivedOnceASpareHasStoppedItsLastFirstHost(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 1, 3))
+	hosts := s.everyHost()
+	cfg := collective.JobConfig{Name: "elastic", Hosts: [][]mesh.Host{hosts[0][:2], hosts[1][:2]}, Weights: []int{1, 1}, MinSites: 2}
+	j := s.addElasticJob(cfg, training{groups: 2, compute: time.Second, work: func(uint64, uint32) []collective.Spec { return nil }}, 2, 100)
+	s.commitsAmong(j, s.everySite())
+	s.endSeen(s.hostAt[1][1])
+	s.until("its site is left out", func() bool { return !j.trainers[s.hostAt[1][0]].elastic.Members().Has(1) })
+	j.posts[0][0] = s.hostAt[0][2]
+	j.enlist(s.hostAt[0][2])
+	s.wait(10 * time.Second)
+	s.start(s.hostAt[1][1])
 	s.outlives(j)
 }
 

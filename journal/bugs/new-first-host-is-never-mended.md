@@ -1,0 +1,11 @@
+# A site whose first host was back was never mended
+
+**Showed.** Two sites lost a host each. One had its first host back in a second, and nothing committed until the other's returned.
+
+**Found by** an independent check, on real processes.
+
+**Cause.** Only a first host that still had its seat could offer to mend its site.
+
+**Fix.** A new one does too, once a member says that none is whole.
+
+**Test.** `TestASiteIsMendedWhoseFirstHostIsNew`.

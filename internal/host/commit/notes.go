@@ -127,6 +127,14 @@ func (v *views) noteStalled(now time.Time, commits uint64) bool {
 	return v.notes.count > commits && now.Sub(v.notes.writeSince) >= idleRepeat
 }
 
+// noteRefused reports whether a reader has sealed a voter against this delegate's commit. That too can only go into the next view.
+func (v *views) noteRefused(commits uint64) bool {
+	n := &v.notes
+	return n.count > commits && slices.ContainsFunc(votersAt(mesh.SetOf(v.site), v.present.Panels...), func(voter panel.Voter) bool {
+		return n.heard[voter].Sealed && n.heard[voter].View == n.view
+	})
+}
+
 // testimony is what notes say of a view's commits, beyond those that are known.
 type testimony uint8
 

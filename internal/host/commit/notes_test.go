@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -138,5 +139,36 @@ func TestASurvivorThatHearsOfAMoveFromAnOutsiderMissesNoCommit(t *testing.T) {
 	c.until("the step has ended", func() bool { return survivor.Next() > 0 })
 	if finder.Commits() != 1 || survivor.Commits() != 1 {
 		t.Errorf("one site was told of %d commits, and the survivor of %d", finder.Commits(), survivor.Commits())
+	}
+}
+
+// Whoever sealed them took its members for gone, and has done no more.
+func TestAnElasticJobGoesOnThoughItsNotesWereSealedInVain(t *testing.T) {
+	for sites := mesh.Site(1); sites <= 2; sites++ {
+		c := newClub(t, sites)
+		v := &c.at(0, 0).views
+		for site := range sites {
+			c.relays.answer(site, panel.Question{Ticket: v.notes.ticket, Note: panel.Note{View: v.stamp.View, Sealed: true}})
+		}
+		c.vote(1<<sites - 1)
+		c.until("the next view has the commit", func() bool { return c.at(0, 0).Commits() == 1 && v.stamp.View == 2 })
+	}
+}
+
+func TestAMajorityEndsAStepThoughItsRelaysHaveRestarted(t *testing.T) {
+	known.Issue(t, "majority-waits-for-a-note", "the majority is still in doubt")
+	w := joined(t, 1, 1, 1)
+	for site := range 3 {
+		w.relays.stop(siteAt(site), 1)
+	}
+	w.pass(2 * patience)
+	w.openAll()
+	w.each(w.vote)
+	w.pass(wan + lan)
+	w.route = isolating(2)
+	w.relays.start(siteAt(0), 0)
+	w.relays.start(siteAt(1), 0)
+	if !w.until(time.Minute, func(n *node) bool { return n.site == 2 || knows(0)(n) }) {
+		t.Error("the majority is still in doubt")
 	}
 }

@@ -18,7 +18,11 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 	if a.members[0].seat.Site() == a.self {
 		v.move(a.now, d.memberNews(a), e.record.draft)
 	}
-	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
+	wished := g.wish(a)
+	if v.noteRefused(e.Commits()) {
+		wished = change
+	}
+	v.pursue(a.now, wished, (a.audible & (1<<a.self - 1)).Len())
 	d.site.prepared = v.maySeal()
 	if g.imminent && a.audible&a.where(func(m attendee) bool { return m.prepared }) != 0 { // its seal then goes with its accusation
 		v.sealed, v.sealing = true, true

@@ -4,7 +4,7 @@
  *
  * Checked: if the finder has told of the commit, the survivor does not abandon the step.
  * Planted bugs: NO_WAIT (the finder does not wait for its note), NO_SEAL (a note may be left after it was read),
- * ANY_LIFE (a relay that has restarted is believed), ONE_READ (one voter's word will do),
+ * ANY_LIFE (a relay that has restarted is believed), ANY_WRITE (or may take the note), ONE_READ (one voter's word will do),
  * STALE_STATE (a view that drops a panel keeps the state that it began with).
  */
 #define OLD 0
@@ -27,7 +27,11 @@ inline relay(r) {
 	if
 	:: !life[r] -> life[r] = 1; note[r] = 0; sealed[r] = 0
 	:: !sealed[r] -> note[r] = 1
+#ifdef ANY_WRITE
+	:: note[r] -> written = written | 3 << 2 * r
+#else
 	:: note[r] -> written = written | 1 << voter(r)
+#endif
 	:: true ->
 #ifndef NO_SEAL
 		sealed[r] = 1;

@@ -167,7 +167,8 @@ func (s side) awaitForsaken() {
 	}
 }
 
-func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.T) {
+// uploadEachWay has one program write more than the other's kernel holds, and end. The name is the reader's.
+func uploadEachWay(t *testing.T, then func(t *testing.T, name string, writer, reader side, size int)) {
 	for _, name := range []string{"destination", "client"} {
 		t.Run(name, func(t *testing.T) {
 			writer, reader := slowConnection(t)
@@ -178,27 +179,33 @@ func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.
 			const size = 512 << 10
 			must(writer.program.Write(make([]byte, size)))
 			writer.program.CloseWrite()
-			stopped := reader.stop(t.Context())
-			reader.awaitForsaken()
-			reader.program.SetDeadline(time.Now().Add(2 * remoteLimit))
-			if _, err := reader.program.Write(make([]byte, mostDrained)); err != nil {
-				t.Fatalf("the program could not get as far as reading: %v", err)
-			}
-			reader.program.CloseWrite()
-			for program := (&socket{TCPConn: reader.program}); program.unsent() > 0; {
-				time.Sleep(10 * time.Millisecond)
-			}
-			if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
-				t.Fatalf("it was cut after %d bytes of %d, with %v", got, size, err)
-			}
-			if _, err := io.ReadAll(writer.program); err == nil {
-				t.Error("what was discarded had a clean end")
-			}
-			if err := <-stopped; (err != nil) != (name == "client") {
-				t.Errorf("the forwarder stopped with %v", err)
-			}
+			then(t, name, writer, reader, size)
 		})
 	}
+}
+
+func TestAStoppingForwarderDeliversToAProgramThatWritesBeforeItReads(t *testing.T) {
+	uploadEachWay(t, func(t *testing.T, name string, writer, reader side, size int) {
+		stopped := reader.stop(t.Context())
+		reader.awaitForsaken()
+		reader.program.SetDeadline(time.Now().Add(2 * remoteLimit))
+		if _, err := reader.program.Write(make([]byte, mostDrained)); err != nil {
+			t.Fatalf("the program could not get as far as reading: %v", err)
+		}
+		reader.program.CloseWrite()
+		for program := (&socket{TCPConn: reader.program}); program.unsent() > 0; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+			t.Fatalf("it was cut after %d bytes of %d, with %v", got, size, err)
+		}
+		if _, err := io.ReadAll(writer.program); err == nil {
+			t.Error("what was discarded had a clean end")
+		}
+		if err := <-stopped; (err != nil) != (name == "client") {
+			t.Errorf("the forwarder stopped with %v", err)
+		}
+	})
 }
 
 func TestAForwarderThatStopsInALongOutageReportsWhatItMayHaveCut(t *testing.T) {
@@ -217,24 +224,14 @@ func TestAForwarderThatStopsInALongOutageReportsWhatItMayHaveCut(t *testing.T) {
 }
 
 func TestASlowReaderThatWritesGetsAllThatAStoppedForwarderHadSent(t *testing.T) {
-	for _, name := range []string{"destination", "client"} {
-		t.Run(name, func(t *testing.T) {
-			writer, reader := slowConnection(t)
-			if name == "client" {
-				writer, reader = reader, writer
-			}
-			reader.narrow()
-			const size = 512 << 10
-			must(writer.program.Write(make([]byte, size)))
-			writer.program.CloseWrite()
-			must(0, <-writer.stop(t.Context()))
-			for range 2 * stallLimit / lookEvery { // it is busy, and says so
-				reader.program.Write([]byte("working"))
-				time.Sleep(lookEvery)
-			}
-			if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
-				t.Errorf("it was cut after %d bytes of %d, with %v", got, size, err)
-			}
-		})
-	}
+	uploadEachWay(t, func(t *testing.T, _ string, writer, reader side, size int) {
+		must(0, <-writer.stop(t.Context()))
+		for range 2 * stallLimit / lookEvery { // it is busy, and says so
+			reader.program.Write([]byte("working"))
+			time.Sleep(lookEvery)
+		}
+		if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+			t.Errorf("it was cut after %d bytes of %d, with %v", got, size, err)
+		}
+	})
 }

@@ -16,4 +16,8 @@ On the same machine one rank of a drawn program, which nothing had paused, died 
 - `braid agent -- COMMAND` and the lab only passed on the status of a command that a signal had ended, as for want of memory or a crash in native code. A shell would have named the signal, but saw an ordinary exit.
 - A rank whose script gives lesser ends than its neighbours' passes over all its epochs, and returns.
 
-**Test.** `TestASignalThatEndsTheCommandIsNamed` in `internal/run/cli`, and `test_a_rank_that_passes_over_all_its_epochs_says_why` in `python/tests/test_elastic_relative_ends.py`.
+A third reading found that the tests themselves sent SIGKILL to stale ids. The fork server reaps a rank at once, but `Process.kill()` signals its id unless the parent has polled it since, and the tests' clean-up had not.
+A busy machine used all 32,768 ids in under two minutes, and a thread's id kills its whole process. The clean-up now polls first. That could end any rank on the machine with no word, but is not shown to be what ended these.
+In the product, the only SIGKILL that a rank can get is the lab's, when its `braid lab exec` dies.
+
+**Test.** `test_a_rank_that_has_ended_is_not_killed`, `TestASignalThatEndsTheCommandIsNamed` in `internal/run/cli`, and `test_a_rank_that_passes_over_all_its_epochs_says_why` in `python/tests/test_elastic_relative_ends.py`.

@@ -134,7 +134,8 @@ class Sites(Notes):
 
 def _kill(processes):
     for process in processes:
-        process.kill()
+        if process.is_alive():  # or else the fork server has reaped it, and its id may be another's
+            process.kill()
     for process in processes:
         process.join()
 

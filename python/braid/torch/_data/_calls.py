@@ -35,6 +35,24 @@ def _averages_integers(tensor: Tensor, op: Reduction) -> bool:
     return op == "avg" and not (tensor.is_floating_point() or tensor.is_complex() or tensor.dtype == torch.bool)
 
 
+def _average_in_halves(tensors: Sequence[Tensor], ranks: int) -> Collective:
+    """No type holds a sum of int64s, so their high and low words are added apart."""
+    sizes = lengths(tensors)
+
+    def words() -> Collective:
+        flat = _collectives.flatten(tensors)
+        return _collectives.all_reduce([flat >> 32, flat & 0xFFFFFFFF], "sum")
+
+    def average(*sums: Tensor) -> Sequence[Tensor]:
+        high, low = torch.cat(sums).view(2, sum(sizes))
+        rest = (high % ranks << 32) + low
+        floor = (high // ranks << 32) + rest // ranks
+        return (floor + ((floor < 0) & (rest % ranks > 0))).split(sizes)
+
+    both = replace(_collectives.all_reduce([*tensors, *tensors], "sum"), prepare=lambda site: words().prepare(site))
+    return both.then("averaged in halves", tensors, average)
+
+
 class Calls:
     """Makes each call's collective, at one rank. ``places`` holds each rank's site number and its rank there."""
 
@@ -45,6 +63,8 @@ class Calls:
 
     def all_reduce(self, tensors: Sequence[Tensor], op: Reduction) -> Collective:
         _check_alike("all_reduce", tensors)
+        if op == "avg" and tensors[0].dtype == torch.int64:
+            return _average_in_halves(tensors, self._size)
         if _averages_integers(tensors[0], op):
             total = _collectives.all_reduce(tensors, "sum", torch.int64)  # as on NCCL, and Lightning's metrics rely on it
             return total.then("averaged", tensors, lambda *sums: [one.div(self._size, rounding_mode="trunc") for one in sums])

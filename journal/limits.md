@@ -83,7 +83,7 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The sec
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
 - **[An older checkpoint is not found before DDP's broadcast](start-of-ddp.md) where the ranks hold just what a right script would have given them.** The sites then train one model, from the weights of rank 0, as on Gloo.
   *Each site has its own seed, and copies by hand values that a reader which Braid does not follow gave, or that the script computed; and they are unrelated to those of rank 0.* In one run they are each site's random start, and in the other its checkpoint.
-  To refuse both would refuse every script that seeds each site. Checkpoints that are very close pass too, but look like no random start, and are [a known issue](bugs/older-checkpoint-frozen-or-unread.md).
+  To refuse both would refuse every script that seeds each site. What still passes is listed as [a known issue](bugs/older-checkpoint-frozen-or-unread.md).
 - **Two right starts are refused, since each is just like a wrong one.** *All ranks load one file, and rank 0 alone loads another over it:* the second is the run's checkpoint in one run, and an older one in the other.
   *Each site gives `load_state_dict()` values of its own, made from a list or an array:* [they were drawn in one run, and read in the other](bugs/computed-starts-are-refused.md). The error gives the two lines that allow either.
 

@@ -10,7 +10,7 @@
 
 **Why.** Take two runs in which each site has its own seed, and calls `load_state_dict({"w": torch.tensor(values)})`. In one, `values` is a list that the script has drawn. In the other it has parsed the same numbers from its site's checkpoint.
 Every call to PyTorch, and every value, is the same. The second must be refused, so the first is.
-The same holds where all ranks load one file and rank 0 alone loads another over it: nothing in a file of weights says which is the newer.
+The same holds where all ranks load one file and rank 0 alone loads another over it, or replaces the whole module from a file: nothing in a file of weights says which is the newer.
 
 **Tried.** Values from `torch.randn()` could be told from those, by a kernel for `aten::lift_fresh` that sees what enters PyTorch from outside. [That breaks subclasses of `Tensor`](older-checkpoint-frozen-or-unread.md).
 To let uncorrelated loads pass would let a site load another run's checkpoint, or rank 0 none.

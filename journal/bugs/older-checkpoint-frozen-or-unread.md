@@ -8,17 +8,20 @@
 
 **Fix.** Two ranks that have both loaded a parameter must agree. All that `load_state_dict()` takes counts, unless it is a copy of a model of that process. The three other readers are followed, for copies by hand.
 What is copied by hand from any other reader, or converted first, is known by its values: two checkpoints of one run are correlated, and two random starts are not (`_likeness.py`). That needs no patch.
+A difference counts if it is over 32 units of float32's rounding, at the element's magnitude plus the parameter's mean one. One seed on scalar and on vector kernels differed by at most 20.
+The thousandth stays only for orthogonal matrices, which differed by up to 230, and for elements that are that near their column's mean or the next row, as an embedding's new rows are.
+
+Rank 0 may also have no checkpoint at all. So 32 elements of each parameter are kept as its layer gets a parent (`_built.py`). Seeds explain other values, but not that a whole site has overwritten what rank 0 has kept.
 
 **Tried.** Refusing every difference would close the rest, but would refuse unseeded scripts, which most are. The first form hung `numpy.load()` in a forked worker, where it gave work to PyTorch's threads.
 A Python kernel for `aten::lift_fresh` sees every tensor that is made from a list or an array, and so every reader, for 1 µs each. But then `Subclass([1.0])` raises for any subclass of `Tensor`, in PyTorch 2.11 and 2.15.
 Refusing a parameter that is equal in most elements, and not in all, would pass the test below. It would also refuse a pretrained embedding that gets one new random row, which is common.
-The first form counted any difference. An independent check found two right starts that it refused: one seed on two kinds of processor, and `resize_token_embeddings()`. Differences below a thousandth of a parameter's mean magnitude now do not count.
+The first form counted any difference. An independent check found two right starts that it refused: one seed on two kinds of processor, and `resize_token_embeddings()`. The second left out all below a thousandth of a parameter's mean magnitude, and so passed checkpoints that were one small step apart.
 
-**Open.** Under a seed for each site, such a copy is still [the same to Braid as a random start](../limits.md#beyond-any-fix) if it is of another run, or rank 0 has none, or it is of under about thirty elements, or most of what differs is random. `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail.
+**Open.** Under a seed for each site, two such copies still pass if they are of unrelated runs, or of under about thirty elements, or most of what differs is random. So does a rank 0 with none, if the script draws all weights anew after building the layers.
+`test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail. To know that a copy wrote last would not close it: scripts also copy in what NumPy or SciPy drew, which is one of the right starts in `test_random_starts_are_not_alike`.
+From there on the two make the same calls with the same values. Only following every generator or every reader outside PyTorch could tell them apart.
 
-**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes two more steps, with 4 KiB for each parameter.
+**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes three more steps, with 8 KiB for each parameter.
 
-**Also left.** Elements that differ by under a thousandth of their parameter's mean magnitude count as equal, so that one seed passes on unlike processors. Two checkpoints that close pass too, if they are copied in by hand.
-That is not shown to be beyond a fix: a step at a rate of 2e-5 moves a weight hundreds of times further than rounding does. `test_an_older_checkpoint_is_found_though_it_is_close` is expected to fail.
-
-**Test.** `start_ranks.py`, `test_an_older_checkpoint_is_known_by_its_likeness`, `test_random_starts_are_not_alike`, and `copies_by_hand_are_compared_with_that_of_rank_0`.
+**Test.** `start_ranks.py`, `test_an_older_checkpoint_is_found_though_it_is_close`, `test_one_seed_passes_on_unlike_processors`, `test_an_older_checkpoint_is_known_by_its_likeness`, `test_random_starts_are_not_alike`, and `copies_by_hand_are_compared_with_that_of_rank_0`.

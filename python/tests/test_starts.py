@@ -1,8 +1,10 @@
 """See start_ranks.py."""
 
+import contextlib
 import functools
 import io
 import json
+import os
 import random
 import subprocess
 import sys
@@ -48,9 +50,9 @@ def converted(model, text):
 
 def resumed_by_hand(way):
     site, refused = 2 * dist.get_rank() // dist.get_world_size(), []
-    for steps in (40, 40), (40, 0), (39, 40), (40, 10):
+    for steps in (40, 40), (40, 0), (0, 40), (39, 40), (40, 10):
         text, model = checkpoint(steps[site]), network(1 + site)
-        if steps[site] and (all(steps) or dist.get_rank() == 0):
+        if steps[site]:
             way(model, text)
         try:
             wrap(model.append(torch.nn.Linear(4, 4)), "ddp")
@@ -63,7 +65,7 @@ def resumed_by_hand(way):
 @pytest.mark.parametrize("way", [resume, converted])
 def test_an_older_checkpoint_is_known_by_its_likeness(lab, tmp_path, way, layout):
     for refused in results(lab, tmp_path, resumed_by_hand, layout, way=way):
-        assert refused == [(39, 40), (40, 10)]
+        assert refused == [(0, 40), (39, 40), (40, 10)]
 
 
 INITS = [
@@ -126,6 +128,25 @@ def test_an_older_checkpoint_is_found_whatever_copies_it(lab, tmp_path):
     assert failed(ends, "DivergedError", "bias")
 
 
+def small_steps_apart():
+    """Returns the seeds that have passed."""
+    passed = []
+    for seed in range(24):
+        draw, run_so_far = random.Random(seed), network(100 + seed)
+        rate = draw.choice([2e-5, 5e-6, 5e-7])
+        for weight in run_so_far.parameters():
+            weight.data.normal_(0, 0.02 if rate < 2e-5 else 0.3)
+            if weight.dim() > 1 and draw.random() < 0.3:
+                torch.nn.init.orthogonal_(weight, 0.1)
+            weight.data.add_(torch.randn_like(weight).sign(), alpha=rate * (dist.get_rank() == seed % 2))
+        model = network(1 + dist.get_rank())
+        resume(model, json.dumps([weight.t().tolist() for weight in run_so_far.parameters()]))
+        with contextlib.suppress(braid.DivergedError):
+            wrap(model, "ddp")
+            passed.append(seed)
+    return passed
+
+
 def one_small_step_apart():
     """Each weight of the newer checkpoint has moved by a fine-tuning's rate, which is hundreds of times its rounding."""
     model = network(1 + dist.get_rank())
@@ -134,11 +155,31 @@ def one_small_step_apart():
     wrap(model, "ddp")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: older-checkpoint-frozen-or-unread")
 def test_an_older_checkpoint_is_found_though_it_is_close(lab, tmp_path):
-    if (ends := run(lab, tmp_path, one_small_step_apart)) == [None, None]:
-        pytest.fail("it has passed for rounding")
-    assert failed(ends, "DivergedError", "init_sync=False")
+    assert failed(run(lab, tmp_path, one_small_step_apart), "DivergedError", "init_sync=False")
+    assert results(lab, tmp_path, small_steps_apart) == [[], []]
+
+
+ONE_SEED = """
+import json, sys, torch
+from torch.nn import init
+torch.manual_seed(0)
+fills = init.normal_, init.kaiming_uniform_, init.trunc_normal_, init.orthogonal_
+json.dump([fill(torch.empty(shape)).tolist() for fill in fills for shape in [(32, 32), (8, 200), *[(128, 128)] * 8]], sys.stdout)
+"""
+
+
+def drawn_on_unlike_processors(texts):
+    weights = json.loads(texts[dist.get_rank()])
+    for first in range(0, len(weights), 10):
+        torch.manual_seed(dist.get_rank())  # to Braid, another kind of processor is another seed
+        wrap(torch.nn.ParameterList(map(torch.tensor, weights[first : first + 10])), "ddp")
+
+
+def test_one_seed_passes_on_unlike_processors(lab, tmp_path):
+    kinds = {}, {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
+    texts = [subprocess.check_output([sys.executable, "-c", ONE_SEED], env=os.environ | kind) for kind in kinds]
+    results(lab, tmp_path, drawn_on_unlike_processors, texts=texts)
 
 
 def computed_at_each_site():

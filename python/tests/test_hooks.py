@@ -3,18 +3,21 @@
 import contextlib
 import functools
 import os
+import random
 import weakref
 
 import pytest
 import torch
 import torch.distributed as dist
 from faults import abort_at_call
-from sites import network
+from sites import failed, network
+from torch.distributed._functional_collectives import all_gather_tensor_autograd
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.checkpoint import checkpoint
-from worlds import TWO_BY_TWO, batch, check_like_gloo, on_braid, results, shards
+from worlds import PAIR, TWO_BY_TWO, batch, check_like_gloo, on_braid, results, run, shards, wrap
 
 import braid.torch
+from braid.torch._compat.autograd import in_backward
 
 
 def tied_stages():
@@ -134,6 +137,79 @@ def beside_a_model(script):
 @pytest.mark.parametrize("script", [tied_stages, in_a_hook_or_afterwards])
 def test_a_call_beside_a_model_may_be_in_a_hook_or_afterwards(lab, tmp_path, script):
     check_like_gloo(lab, tmp_path, functools.partial(beside_a_model, script))
+
+
+def stepping_layer(draw, gives_up):
+    """It makes a step of its own each time that it runs, and aborts one in a backward pass for each item of the list."""
+    is_async, reentrant = draw.random() < 0.5, draw.random() < 0.5
+
+    def centre(x):
+        if on_braid():
+            braid.torch.begin()
+        dist.all_reduce(total := x.detach().mean(0), async_op=on_braid())
+        if gives_up and in_backward():
+            braid.torch.abort(gives_up.pop())
+        elif on_braid() and (work := braid.torch.commit(async_op=is_async)):
+            work.wait()
+        return (x - total).tanh()
+
+    return lambda x: checkpoint(centre, x, use_reentrant=reentrant, **({} if reentrant else {"early_stop": False}))
+
+
+def steps_inside_passes(kind):
+    ends = []
+    for seed in range(6):
+        draw, gives_up, layers = random.Random(seed), [], network()
+        layers[1].forward = stepping_layer(draw, gives_up)
+        model = wrap(layers, kind)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for i in range(3):
+            aborter = draw.randrange(2 * dist.get_world_size())
+            for fails in [True] * (on_braid() and seed > 1 and aborter < dist.get_world_size()) + [False]:
+                braid.torch.iteration((seed, i))
+                optimizer.zero_grad()
+                gives_up += ["drawn"] * (fails and aborter == dist.get_rank())
+                with pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
+                    model(batch(i)).square().mean().backward()
+            optimizer.step()
+        ends += shards(model.parameters())
+    return ends
+
+
+@pytest.mark.parametrize("kind", ["hsdp", "ddp", "sharded"])
+def test_a_commit_inside_a_models_pass_drops_no_gradient(lab, tmp_path, kind):
+    check_like_gloo(lab, tmp_path, steps_inside_passes, TWO_BY_TWO if kind == "hsdp" else PAIR, kind=kind)
+
+
+def uses_gradients_in_a_hook(use, layer):
+    model = wrap(network(), "hsdp")
+    weights = list(model[layer].parameters())
+    optimizer = torch.optim.SGD(weights, 0.1)
+    uses = {"step": optimizer.step, "clear": optimizer.zero_grad}
+    uses["by hand"] = lambda: [w.data.sub_(w.grad) for w in weights if w.grad is not None]
+    model[1].register_full_backward_hook(lambda *unused: (uses[use](), None)[1])
+    model(batch(0)).sum().backward()
+    return "grad" in vars(type(weights[0]))
+
+
+@pytest.mark.parametrize("use", ["step", "clear", "by hand"])
+def test_a_hook_cannot_use_a_gradient_whose_sum_is_under_way(lab, tmp_path, use):
+    assert failed(run(lab, tmp_path, uses_gradients_in_a_hook, use=use, layer=2), "ValueError", "after backward()")
+
+
+def test_it_can_use_one_that_the_pass_has_yet_to_reach(lab, tmp_path):
+    assert results(lab, tmp_path, uses_gradients_in_a_hook, use="clear", layer=0) == [False, False]
+
+
+def contrastive():
+    model = DistributedDataParallel(network())
+    own = model(batch(0))
+    (own @ all_gather_tensor_autograd(own, 0, dist.group.WORLD).T).logsumexp(1).mean().backward()
+    return shards(weight.grad for weight in model.parameters())
+
+
+def test_a_passes_first_call_may_be_a_functional_collective(lab, tmp_path):
+    check_like_gloo(lab, tmp_path, contrastive)
 
 
 def in_a_models_pass():

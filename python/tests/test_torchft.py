@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import contextlib
+import random
 import time
 from datetime import timedelta
 from types import SimpleNamespace
@@ -11,6 +13,7 @@ import torch
 import torch.distributed as dist
 from conftest import PATIENT, SITES
 from sites import sites  # noqa: F401
+from torch.distributed.distributed_c10d import AllgatherOptions
 
 import braid
 from braid.torch.torchft import ProcessGroupBraid
@@ -88,6 +91,45 @@ def going_on(rank):
 def test_a_failure_does_not_outlast_its_quorum(sites):
     sites.launch(going_on)
     assert sites.result() == (3, None)
+
+
+def drawn_call(group, kind, size):
+    """Replicas that differ in the size abort its step."""
+    tensor = torch.ones(size)
+    start = {
+        "allreduce": lambda: group.allreduce([tensor], dist.AllreduceOptions()),
+        "allgather": lambda: group.allgather([[torch.ones(size) for _ in SITES]], [tensor], AllgatherOptions()),
+        "broadcast": lambda: group.broadcast([tensor], dist.BroadcastOptions()),
+    }[kind]
+    with contextlib.suppress(braid.AbortedError):
+        start().wait()
+
+
+def drawn_steps(rank):
+    group, wrong = None, []
+    for seed in range(16):
+        draw, own = random.Random(seed), random.Random(f"{seed} {rank.site}")
+        group, has_failed = in_quorum(rank, seed, group), False
+        for _ in range(3):
+            kind, fails = draw.choice(["allreduce", "allgather", "broadcast"]), draw.random() < 0.3
+            arguments, has_failed = (group, kind, 1 + (fails and rank.site == "north")), has_failed or fails
+            if draw.random() < 0.5:
+                (loss := torch.ones(1, requires_grad=True)).register_hook(lambda gradient, args=arguments: drawn_call(*args))
+                loss.backward()
+            else:
+                drawn_call(*arguments)
+            if own.random() < 0.3:
+                group.errored()
+        wrong += [seed for _ in range(2) if bool(group.errored()) != has_failed]
+        rank.note(f"{seed} {rank.site}")
+        for site in SITES:
+            rank.wait(f"{seed} {site}")
+    return wrong
+
+
+def test_any_failed_call_fails_the_step_whatever_follows_it(sites):
+    sites.launch(drawn_steps)
+    assert sites.result() == []
 
 
 def configured(rank, size):

@@ -41,7 +41,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
-        self._uncommitted = False
+        self._aborted: Exception | None = None
         self._unjoined: Exception | None = None  # why this quorum has no job
 
     def configure(self, *args: Any, **kwargs: Any) -> None:
@@ -70,7 +70,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
     def _create_pg(self, store: Any, rank: int, world_size: int) -> BraidProcessGroup:
         group = _Quorum.connect(store, rank, world_size, self._timeout)
         group.sync.follows_backward = False  # torchft reports a failure itself, and backward() must not raise
-        self._uncommitted = False
+        group.sync.stop_at_first_failure()
         return group
 
     def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)
@@ -93,17 +93,23 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         return _DummyWork(tensors) if self._unjoined else super().send(tensors, dst_rank, tag)
 
     def errored(self) -> Exception | None:
-        """Wait for the all-reduces made since the last call to commit, and return the reason if they do not."""
-        uncommitted, self._uncommitted = self._uncommitted, False
-        if self._unjoined or not uncommitted:
-            return self._unjoined
+        """Wait for the calls that have been made to commit. If any of this quorum's has not, return the reason.
+
+        All later calls fail too, until the next quorum, which torchft forms after each step that it discards. So a script may ask first.
+        """
         if self._pg is None:
-            return BraidError("the process group was aborted before its step had committed")
+            return self._unjoined or self._aborted
         try:
-            self.parent.sync.commit()
+            if not in_backward():  # whose step ends with it
+                self.parent.sync.commit()
         except Exception as error:  # Gloo's too, if a replica at this site has died. torchft expects none to be raised
             return error
         return None
+
+    def abort(self, errored: bool = True) -> None:
+        if self._pg is not None:
+            self._aborted = BraidError("the process group was aborted, so its last step may not have committed")
+        super().abort(errored)
 
     def shutdown(self) -> None:
         if self._pg is not None:
@@ -111,7 +117,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         super().shutdown()
 
     def _begin(self) -> None:
-        sync, self._uncommitted = self.parent.sync, True
+        sync = self.parent.sync
         if in_backward():
             sync.begin()
             after_backward(lambda: sync.commit(async_op=True))

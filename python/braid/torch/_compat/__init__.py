@@ -3,9 +3,9 @@
 When a release breaks something, the repair is here. test_versions.py runs on both ends of TESTED.
 """
 
-from . import autograd, ddp, dynamo, fsdp, futures, groups, modules, stack, state_dicts, tensors, trainers, version
+from . import autograd, ddp, dynamo, fsdp, futures, gradients, groups, modules, stack, state_dicts, tensors, trainers, version
 
 __all__ = [
-    "autograd", "ddp", "dynamo", "fsdp", "futures", "groups", "modules",
+    "autograd", "ddp", "dynamo", "fsdp", "futures", "gradients", "groups", "modules",
     "stack", "state_dicts", "tensors", "trainers", "version",
 ]

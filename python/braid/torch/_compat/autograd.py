@@ -38,7 +38,8 @@ def may_reach(parameters: Iterable[torch.Tensor]) -> bool:
     """Whether this thread's pass may give any of them a gradient. One that is inside another cannot tell what that will do."""
     nodes = (torch.autograd.graph.get_gradient_edge(each).node for each in parameters if each.requires_grad)
     try:
-        return getattr(_thread, "is_nested", False) or any(map(torch._C._will_engine_execute_node, nodes))
+        with torch.inference_mode(False):  # a functional collective has turned autograd off, and a node is found through it
+            return getattr(_thread, "is_nested", False) or any(map(torch._C._will_engine_execute_node, nodes))
     except RuntimeError:  # autograd.grad() has been asked for that one's
         return True
 

@@ -204,7 +204,7 @@ class Guard:
             table[:, job.site_ids[job.site]] = own
         self._sync.begin()
         self._sync.all_reduce(table, "max")
-        self._sync.commit()
+        self._sync.commit_now()
         known = {number: site for site, number in job.site_ids.items()}
         columns = [known.get(number, f"site {number}") for number in range(sites)]
         rows = [{site: (most, -least) for site, (most, least) in zip(columns, row) if most >= 0} for row in table.tolist()]

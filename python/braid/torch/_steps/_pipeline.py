@@ -172,11 +172,13 @@ class Pipeline:
     Attributes:
         awaited: Whether the caller is waiting, and so will queue nothing more.
         shared: How many attempts have committed in an earlier one's step, less the steps that were no attempt's.
+        has_rounds: If False, every attempt after a failed one is skipped.
     """
 
     def __init__(self, job: Job, site: Site) -> None:
         self.changes = Changes()
         self.awaited, self.shared = False, 0
+        self.has_rounds = True
         self._job = job
         self._unopened: deque[Attempt] = deque()  # the caller appends, and the sender takes
         self._room = Room(job)
@@ -207,6 +209,10 @@ class Pipeline:
         """Commit the attempt if it can be, or abort it for the given reason."""
         self._sender.submit(self._guard, attempt, self._send_end, attempt, abort)
         self._sender.submit(self._receiver.submit, self._conclude, attempt)
+
+    def fail(self, attempt: Attempt, reason: str) -> None:
+        """Have the attempt abort, though it stays open."""
+        self._sender.submit(self._guard, attempt, self._fail, attempt, reason)
 
     def save(self, attempt: Attempt, tensors: Sequence[torch.Tensor]) -> None:
         """Have an abort put back tensors that the caller is about to write to. It waits until they have been copied."""
@@ -277,6 +283,10 @@ class Pipeline:
             self._request_abort(attempt, repr(error))
         self.changes.announce()
 
+    def _fail(self, attempt: Attempt, reason: str) -> None:
+        attempt.failing = True
+        self._request_abort(attempt, reason)
+
     def _request_abort(self, attempt: Attempt, reason: str) -> None:
         if attempt.step is not None:
             with suppress(BraidError):  # commit() will raise it again
@@ -345,7 +355,7 @@ class Pipeline:
         previous, self._previous = self._previous, attempt
         if previous is not None:
             self.changes.wait(lambda: previous.ended)
-            if previous.error is not None and previous.round == attempt.round:
+            if previous.error is not None and (previous.round == attempt.round or not self.has_rounds):
                 attempt.skipped, attempt.sending, attempt.failing = True, False, True
                 attempt.error = previous.error
                 return
@@ -465,8 +475,7 @@ class Pipeline:
 
     def _send_end(self, attempt: Attempt, abort: str | None) -> None:
         if abort is not None:
-            attempt.failing = True
-            self._request_abort(attempt, abort)
+            self._fail(attempt, abort)
         elif attempt.step is not None:
             with _unless_failed(attempt.step):
                 attempt.step.label(f"{attempt.label} (layers {attempt.subjects})".lstrip() if attempt.subjects else attempt.label)

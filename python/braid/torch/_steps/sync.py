@@ -104,6 +104,7 @@ class Sync:
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
         self._explicit = False  # the open attempt ends at commit(), not with a backward pass
+        self._was_explicit: list[bool] = []  # before each begin() inside a backward pass that has yet to be ended
         self._in_forward: object = None  # the model: see enter_forward()
         self._forwarded: set[object] = set()  # models whose earlier forward pass has calls in the open attempt
         self._forward_has_calls = False
@@ -267,6 +268,10 @@ class Sync:
         """How many failed steps the caller has been told of. One of an elastic job that is in doubt counts only if it did not commit."""
         return self._failures
 
+    def stop_at_first_failure(self) -> None:
+        """Every later step then fails as that did. It is for callers whose ranks may hear of it at different calls, and name no iteration."""
+        self._pipeline.has_rounds = False
+
     def enter_forward(self, model: object) -> None:
         """Calls made until the next enter_forward(None) leave their step open for the backward pass, which saves a commit for each.
 
@@ -325,6 +330,8 @@ class Sync:
     def _begin(self, position: Position) -> None:
         if self._open is None:
             self._open_attempt(position)
+        if in_backward():
+            self._was_explicit.append(self._explicit)
         self._explicit, self._of_forward = True, False
 
     def commit(self, async_op: bool = False) -> Work | None:
@@ -332,27 +339,51 @@ class Sync:
 
         If no step is open, waits for the last one and repeats its outcome. With ``async_op`` it returns
         at once, and the Work is complete when the step has committed. Leave its tensors alone until then.
+        Inside a model's backward pass it only waits for the results, and the step ends with that pass.
         """
+        if self._leaves_step_to_pass():
+            results = self.barrier()  # they are written in the order of the calls
+            if async_op:
+                return results
+            results.wait()
+            return None
         # It hides the sync: streaming DiLoCo waited under a millisecond for each (journal/hsdp.md). It is off because
         # the tensors are provisional meanwhile. Turn it on when there is work to do that does not need them.
         if async_op:
             return self._in_turn(lambda: self._work_of(self._end_last(), []), [], opens=False)
+        self.commit_now()
+        return None
+
+    def commit_now(self) -> None:
+        """Even inside a backward pass, whose own step must have ended."""
         self._callbacks().wait()
         last = self._end_last()
         self._wait_for_end(last)
         if last.error is not None:
             self._report(last)
-        return None
+
+    def _leaves_step_to_pass(self) -> bool:
+        """In place of ending the open step, if that may hold a model's gradients. Only the pass's end delivers those."""
+        if self._open is None or not (in_backward() and self.follows_backward):
+            return False
+        if not any(self.has_model or recoverer.is_in_pass() for recoverer in list(self.recoverers)):
+            return False
+        self._explicit = bool(self._was_explicit) and self._was_explicit.pop()
+        return self._watch_backward()
 
     def abort(self, reason: str) -> None:
-        """In place of commit(): abort the open step at every rank, whose commit() raises."""
+        """In place of commit(): abort the open step at every rank, whose commit() raises. Inside a model's backward pass, that does."""
         self._callbacks().wait()
         attempt = self._open
         if attempt is None:
             return
+        if self._leaves_step_to_pass():
+            self._pipeline.fail(attempt, reason)
+            self.barrier()  # it tells neighbours that wait in commit(), for whom this rank's next layer may wait
+            return
         self._end_open(abort=reason)
         try:
-            self.commit()
+            self.commit_now()
         except AbortedError:
             if attempt.skipped:
                 raise  # an earlier step has failed, and the caller has yet to hear of it
@@ -409,7 +440,7 @@ class Sync:
         is_news = self._last is not None and self._last.round == self._round
         if self._doubted is None and (is_news or not self._can_go_on()):
             with suppress(AbortedError, ExcludedError, InDoubtError):
-                self.commit()
+                self.commit_now()
         if self._doubted is not None:
             self.resolve()
         self._add_sums(self._last)
@@ -551,6 +582,7 @@ class Sync:
             self._pipeline.end(self._open, abort)
         self._open, self._explicit, self._of_forward, self._forward_has_calls = None, False, False, False
         self._forwarded.clear()
+        self._was_explicit.clear()
         self._futures.clear()
         self._awaited = None
 
@@ -774,7 +806,7 @@ class Sync:
         if self._awaited is not None:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
-            self.commit()
+            self.commit_now()
         self._add_sums(self._last)
         self._passes.clear()
 

@@ -50,6 +50,7 @@ class Delivery:
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
     in_try: str = ""  # a receive takes no message whose sender had given up this try, until release()
     held: bool = False  # such a message has come, and is kept for it
+    held_from: int = 0  # which rank
     done: bool = False
     error: Exception | None = None
 
@@ -165,6 +166,13 @@ class Mailbox:
                 self._finish(delivery, error)
                 return True
         return False
+
+    def withdraw_all(self, group: int) -> None:
+        """Once it returns, none of the receives that the group has started will write."""
+        with self._lock:
+            awaited = [delivery for delivery in self._awaited if delivery.group == group]
+        for delivery in awaited:
+            self.withdraw(delivery, BraidError("the group was closed before this message came"))
 
     def awaited(self, group: int, peer: int | None, tag: int) -> list[Delivery]:
         with self._lock:
@@ -443,7 +451,7 @@ class Mailbox:
             message = next((m for m in tagged if delivery.peer in (None, m.sender)), None)
             if message is not None and delivery.in_try in message.given_up:
                 kept.add(message)
-                delivery.held = True
+                delivery.held_from, delivery.held = message.sender, True
                 self.changes.announce()
             elif message is not None:
                 self._arrived.remove(message)

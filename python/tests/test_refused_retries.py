@@ -35,7 +35,7 @@ def test_a_model_beside_a_group_in_the_site_is_retried(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], layout, env=lambda rank: {"BRAID_JOB": "native"})
 
 
-def pass_along(sends_first):
+def pass_along(sends_first, from_anyone=False):
     """The first rank stops before its message, or between two."""
     rank, sums = dist.get_rank(), []
     for i in range(2):
@@ -52,7 +52,7 @@ def pass_along(sends_first):
                         braid.torch.abort("no")
                     continue
                 for _ in range(2 * (rank > 0)):
-                    dist.recv(value, rank - 1)
+                    dist.recv(value, None if from_anyone else rank - 1)
                 for _ in range(2 * (rank + 1 < dist.get_world_size())):
                     dist.send(value, rank + 1)
                 dist.all_reduce(value)
@@ -61,11 +61,12 @@ def pass_along(sends_first):
     return sums
 
 
-def test_ranks_that_wait_for_a_message_are_sent_back(lab, tmp_path):
-    assert results(lab, tmp_path, pass_along, {"east": [0], "west": [0, 0]}, sends_first=False) == [[3, 33]] * 3
+@pytest.mark.parametrize("from_anyone", [False, True])
+def test_ranks_that_wait_for_a_message_are_sent_back(lab, tmp_path, from_anyone):
+    assert results(lab, tmp_path, pass_along, {"east": [0], "west": [0, 0]}, sends_first=False, from_anyone=from_anyone) == [[3, 33]] * 3
 
 
-def overtaken(tags, keeps):
+def overtaken(tags, keeps, source):
     """The sender begins again after a forward pass, and sends at once. With ``keeps``, the first try's receives serve the second."""
     rank, works, told, at = dist.get_rank(), [], [], "start"
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
@@ -81,7 +82,7 @@ def overtaken(tags, keeps):
                 values = [torch.tensor(-1 if rank else 10 * tries + n) for n in range(len(tags))]
             if not (keeps and works):
                 assert rank == 0 or all(value == -1 for value in values)
-                works = [(dist.irecv if rank else dist.isend)(value, 1 - rank, tag=tag) for value, tag in zip(values, tags)]
+                works = [(dist.irecv if rank else dist.isend)(value, source if rank else 1, tag=tag) for value, tag in zip(values, tags)]
             if keeps:
                 at = "barrier"
                 dist.barrier()
@@ -96,13 +97,61 @@ def overtaken(tags, keeps):
 
 
 @pytest.mark.parametrize(("tags", "keeps"), [([0], False), ([0, 1, 0], False), ([0, 0], True)])
-def test_a_receive_takes_no_message_of_its_senders_next_try(lab, tmp_path, tags, keeps):
+@pytest.mark.parametrize("source", [0, None])
+def test_a_receive_takes_no_message_of_its_senders_next_try(lab, tmp_path, tags, keeps, source):
     sent, told = [10 + n for n in range(len(tags))], ["barrier" if keeps else "message"]
-    assert results(lab, tmp_path, overtaken, {"east": [0], "west": [0]}, tags=tags, keeps=keeps) == [[sent, []], [sent, told]]
+    assert results(lab, tmp_path, overtaken, {"east": [0], "west": [0]}, tags=tags, keeps=keeps, source=source) == [[sent, []], [sent, told]]
 
 
 def test_their_retry_is_refused_if_an_earlier_message_has_come(lab, tmp_path):
     assert failed(run(lab, tmp_path, pass_along, sends_first=True), "JobLostError", "such a message")
+
+
+def going_back():
+    """In the second of three epochs that use the same names, a failure in iteration 3 sends it back to iteration 1."""
+    for order in [0, 1, 2, 3, 4], [0, 1, 2, 3, None, 1, 2, 3, 4], [0, 1, 2, 3, 4]:
+        braid.torch.settle()
+        for i in order:
+            if i is None:
+                braid.torch.begin()
+                braid.torch.abort("no")
+                braid.torch.settle()
+                continue
+            braid.torch.iteration(i)
+            yield i
+            dist.barrier()
+
+
+def sending(sends_in):
+    got = []
+    for i in going_back():
+        if i == sends_in:
+            dist.send(torch.tensor(len(got)), 1 - dist.get_rank())
+            dist.recv(value := torch.tensor(-1), 1 - dist.get_rank())
+            got.append(value.item())
+    return got
+
+
+@pytest.mark.parametrize("sends_in", range(5))
+def test_going_back_by_several_iterations_repeats_no_message(lab, tmp_path, sends_in):
+    ends = run(lab, tmp_path, sending, sends_in=sends_in)
+    assert ends == [[0, 1, 2]] * 2 if sends_in in (0, 4) else failed(ends, "JobLostError", "such a message")
+
+
+def updating(reloads):
+    weight, checkpoints = torch.zeros((), requires_grad=True), {}
+    optimizer, last = torch.optim.SGD([weight], 1), -1
+    for i in going_back():
+        if reloads and 0 < i < last:
+            weight.detach().copy_(checkpoints[i])
+        checkpoints[i], last, weight.grad = weight.detach().clone(), i, -torch.ones(())
+        optimizer.step()
+    return weight.item()
+
+
+def test_nor_an_update_unless_the_weights_were_put_back(lab, tmp_path):
+    assert results(lab, tmp_path, updating, reloads=True) == [15, 15]
+    assert failed(run(lab, tmp_path, updating, reloads=False), "JobLostError", "made it again")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")

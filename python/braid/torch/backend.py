@@ -154,6 +154,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._close(wait=False)
 
     def _close(self, wait: bool) -> None:
+        self._mailbox.withdraw_all(self._number)
         if self._owns_mailbox:
             self._mailbox.close(self.timeout.total_seconds() if wait else 0)
         for sync in self._syncs:
@@ -343,7 +344,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
         address = "" if peer is None else self.layout.cards[peer].address
-        in_try = self.sync.position.this_try if address and self.sync.position.is_named else ""
+        in_try = self.sync.position.this_try if self.sync.position.is_named else ""
         return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address, in_try), tensor)
 
     def _withdraw_earlier_tries(self, peer: int | None, tag: int) -> None:
@@ -361,7 +362,9 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         kind = ReceiveInTry if delivery.in_try else MessageWork
         work = kind(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
         if isinstance(work, ReceiveInTry):
-            work.belong_to(position, (self._number, "recv", delivery.peer, delivery.tag), self.layout.cards[delivery.peer].site)
+            peer = delivery.peer if delivery.address else None  # one from anyone may have found its sender by now
+            senders = [*range(self.rank() + 1, self.size()), *range(self.rank())] if peer is None else [peer]
+            work.belong_to(position, (self._number, "recv", peer, delivery.tag), senders, self.layout.cards)
         if caller() in self._coalescing:
             self._coalescing[caller()].works.append(work)
         return work

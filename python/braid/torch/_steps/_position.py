@@ -12,12 +12,14 @@ import functools
 import operator
 import threading
 import time
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from typing import Any, SupportsIndex
 
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch.utils.weak import WeakIdKeyDictionary
 
 from .. import _compat
+from ._outcomes import lost
 
 Iteration = SupportsIndex | str | tuple["Iteration", ...]
 
@@ -25,6 +27,9 @@ NEEDS_ITERATION = "call braid.torch.iteration(n) at every rank, at the start of 
 
 _LONGEST_NAME = 100  # characters, so that any label fits in a step's
 _MOST_GIVEN_UP = 128
+_MOST_PAST = 1 << 14  # iterations by which a script may have run ahead of a step that fails
+_UPDATE = "an update"  # it is remembered as a kind of message is
+_UPDATES_TWICE = "the script has gone back over an optimizer's step, which nothing takes back, and has made it again"
 _running = threading.local()  # its "position" is the one that this thread last named
 
 
@@ -46,16 +51,25 @@ def name_of(iteration: Iteration) -> str:
 @functools.cache
 def _follow_optimizers() -> None:
     """A step counts if it finds gradients, which it may free, or leaves some, which its closure may have made."""
+    versions: WeakIdKeyDictionary = WeakIdKeyDictionary()  # as its last step left its weights
 
     def before(optimizer: Optimizer, *unused: Any) -> None:
         _running.had_gradients = _has_gradients(optimizer)
+        _running.was_reloaded = versions.get(optimizer) != _version_of(optimizer)
 
     def after(optimizer: Optimizer, *unused: Any) -> None:
+        versions[optimizer] = _version_of(optimizer)
         if hasattr(_running, "position") and (getattr(_running, "had_gradients", False) or _has_gradients(optimizer)):
-            _running.position.has_updated = True
+            _running.position.note_update(getattr(_running, "was_reloaded", True))
 
     register_optimizer_step_pre_hook(_compat.dynamo.untraced_hook(before))
     register_optimizer_step_post_hook(_compat.dynamo.untraced_hook(after))
+
+
+def _version_of(optimizer: Optimizer) -> int:
+    """One weight stands for all."""
+    weights = (each for group in optimizer.param_groups for each in group["params"] if each.requires_grad)
+    return next((_compat.autograd.version_of(each) for each in weights if not each.is_inference()), 0)
 
 
 def _has_gradients(optimizer: Optimizer) -> bool:
@@ -90,6 +104,9 @@ class Position:
         self._steps: Counter[object] = Counter()  # by group, those begun in this try
         self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
         self._started: Counter[object] = Counter()  # by kind, how many in this iteration, less those taken back
+        self._past: OrderedDict[str, tuple[object, ...]] = OrderedDict()  # the kinds of each iteration that it has left, in order
+        self._to_repeat: dict[str, tuple[object, ...]] = {}  # the same, of those that it has gone back over
+        self._has_reloaded = False  # since then
 
     @property
     def is_named(self) -> bool:
@@ -111,6 +128,7 @@ class Position:
     def begin(self, iteration: str, made: int = 0, has_stopped: bool = False) -> None:
         """The last try's stop counts only now: a rank that a signal sends back must find its neighbours in the same one."""
         if iteration != self.iteration:
+            self._turn_to(iteration)
             self.given_up.clear()
             self._started.clear()
         elif has_stopped:
@@ -118,12 +136,23 @@ class Position:
         self.made, self.stops = made, self.stops + has_stopped
         self._longest, self._began = self.longest_try(), time.monotonic()
         self.retries = self.retries + 1 if iteration == self.iteration else 0
-        self._messages = self._messages if self.retries else {}
         self.iteration, self.has_called, self.has_updated = iteration, False, False
         self.has_settled &= self.is_uneven
         self.has_failed &= self.is_uneven
         self.told.clear()
         self._steps.clear()
+
+    def _turn_to(self, iteration: str) -> None:
+        """An earlier name straight after a failure goes back. At any other time it is a new iteration's, as in the next epoch."""
+        self._past[self.iteration] = (*self._messages, *[_UPDATE] * self.has_updated)
+        goes_back = self.told or self.has_failed or (self.retries and not self.has_called)
+        while goes_back and iteration in self._past:
+            name, kinds = self._past.popitem()
+            self._to_repeat[name], self._has_reloaded = kinds, False
+        self._past.pop(iteration, None)
+        if len(self._past) > _MOST_PAST:
+            self._past.popitem(last=False)
+        self._messages = dict.fromkeys(self._to_repeat.pop(iteration, ()), -1)
 
     def note_join(self, entered: bool) -> None:
         """Ranks leave it in different iterations."""
@@ -135,6 +164,14 @@ class Position:
             return False
         self._started[kind] += 1
         return self._messages.setdefault(kind, self.retries) != self.retries
+
+    def note_update(self, was_reloaded: bool) -> None:
+        """A script that has gone back may repeat updates only if it has written the weights since the last."""
+        self.has_updated = True
+        self._has_reloaded |= was_reloaded
+        if _UPDATE in self._messages and not self._has_reloaded:
+            self.lost = _UPDATES_TWICE
+            raise lost(self.lost, None)
 
     def take_back(self, kind: object) -> None:
         """A receive has been withdrawn. The next try may repeat it, once all of its kind have been."""

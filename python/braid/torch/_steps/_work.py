@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
 from datetime import timedelta
-from typing import Callable, Protocol, Sequence
+from typing import Any, Callable, Protocol, Sequence
 
 import torch
 
@@ -145,8 +146,10 @@ class MessageWork(_compat.groups.Work):
 class ReceiveInTry(MessageWork):
     """A receive in a named try. If its sender begins that again, the message will never come, and this rank must go back too."""
 
-    def belong_to(self, position: Position, kind: object, site: str) -> None:
-        self._position, self._kind, self._site, self._try = position, kind, site, position.this_try
+    def belong_to(self, position: Position, kind: object, senders: Sequence[int], cards: Sequence[Any]) -> None:
+        """The ranks that may send it are asked in turn."""
+        self._position, self._kind, self._try = position, kind, position.this_try
+        self._senders, self._cards = senders, cards
         self._is_taken_back = False
 
     def wait(self, timeout: timedelta | None = None) -> bool:
@@ -165,13 +168,16 @@ class ReceiveInTry(MessageWork):
 
     def _ask_its_sender(self) -> None:
         mailbox, delivery = self._mailbox, self._delivery
-        while not delivery.done:
+        for peer in itertools.cycle(self._senders):
             has_news = mailbox.changes.wait(lambda: delivery.done or delivery.held, _ASK_EVERY)
+            if delivery.done:
+                return
             if self._position.this_try != self._try:
                 return mailbox.release(delivery)
-            if delivery.held or (not has_news and mailbox.is_posted(self._try, delivery.address)):
-                why = f"rank {delivery.peer} has begun its iteration again, and not sent tag {delivery.tag}"
-                mailbox.withdraw(delivery, AbortedError(why, site=self._site, cause="requested"))
+            if delivery.held or (not has_news and mailbox.is_posted(self._try, self._cards[peer].address)):
+                peer = delivery.held_from if delivery.held else peer
+                why = f"rank {peer} has begun its iteration again, and not sent tag {delivery.tag}"
+                mailbox.withdraw(delivery, AbortedError(why, site=self._cards[peer].site, cause="requested"))
 
 
 @_compat.dynamo.untraced

@@ -46,8 +46,8 @@ def _may_differ_more(matrix: Tensor, stride: int, near: Tensor) -> Tensor:
     places = torch.arange(0, matrix.numel(), stride, device=matrix.device)
     rows, columns = places // matrix.shape[1], places % matrix.shape[1]
     peers = torch.stack([matrix.mean(0)[columns], matrix[rows - 1, columns], matrix[(rows + 1) % len(matrix), columns]])
-    least, most = torch.linalg.vector_norm(matrix, dim=int(len(matrix) <= matrix.shape[1])).float().aminmax()
-    is_orthogonal = (most - least < 4 * _ROUNDING * most) & (min(matrix.shape) > 1)
+    norms = [torch.linalg.vector_norm(matrix, dim=dim).float().aminmax() for dim in (0, 1)]  # either, as gates may be stacked
+    is_orthogonal = min(matrix.shape) > 1 and any(most - least < 4 * _ROUNDING * most for least, most in norms)
     return ((peers - matrix[rows, columns]).abs() < near).any(0) | is_orthogonal
 
 

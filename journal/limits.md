@@ -95,6 +95,7 @@ These are of [a PyTorch script that does not say where it is](positions.md). Eac
 | Every rank calls `zero_grad()` before each of two passes | One begins again, in silence, after the first | the same |
 | A script with no DDP or FSDP2 model and no optimizer begins again, and clears its gradients | It does not clear them, which is no call of Braid's | nothing |
 | Every rank calls `iteration(0)` again, for a retry | One has left the epoch, and means the next one's first | a name of its own, as `(epoch, 0)` |
+| A rank goes on after a failure, and first receives the message that the failed try was sent | It means that `recv` for the new iteration's message | a tag for each iteration. To refuse it would refuse the script that follows the reference |
 
 These are of streams.
 

@@ -383,7 +383,7 @@ class Sync:
             return
         self._end_open(abort=reason)
         try:
-            self.commit_now()
+            self.commit()
         except AbortedError:
             if attempt.skipped:
                 raise  # an earlier step has failed, and the caller has yet to hear of it
@@ -440,7 +440,7 @@ class Sync:
         is_news = self._last is not None and self._last.round == self._round
         if self._doubted is None and (is_news or not self._can_go_on()):
             with suppress(AbortedError, ExcludedError, InDoubtError):
-                self.commit_now()
+                self.commit()
         if self._doubted is not None:
             self.resolve()
         self._add_sums(self._last)
@@ -806,7 +806,8 @@ class Sync:
         if self._awaited is not None:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
-            self.commit_now()
+            self._end_open()
+            self.commit()
         self._add_sums(self._last)
         self._passes.clear()
 

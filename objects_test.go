@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/onset"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -27,7 +28,15 @@ func (s *stage) bootForObjects(site mesh.Site) *actor {
 	a.log = slog.New(slog.DiscardHandler)
 	a.node = new(config.Node)
 	a.serveObjects()
+	a.setClock("first boot", time.Unix(int64(site)*1e6, 0), 0)
 	return a
+}
+
+// setClock gives a host clocks that follow the stage's time. Its wall clock is wrong by so much.
+func (a *actor) setClock(boot string, booted time.Time, wrong time.Duration) {
+	host := fmt.Sprint(a.core.Self())
+	a.objects.starts = onset.NewReceiver(onset.Clock{Host: host, Name: host + boot,
+		Now: func() time.Duration { return time.Since(booted) }, Wall: func() time.Time { return time.Now().Add(wrong) }})
 }
 
 func (s *stage) succeeds(err error) {
@@ -186,7 +195,7 @@ func (s *stage) holds(folder string, want files) {
 	s.Helper()
 	got := files{}
 	s.succeeds(fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() && !strings.Contains(name, ".braid-order-") {
 			text, _ := os.ReadFile(filepath.Join(folder, name))
 			got[name] = string(text)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
+	"github.com/braid-net/braid/internal/sys/steplog"
 )
 
 // Verdict is how a check came out.
@@ -124,6 +125,9 @@ func key(path string) Finding {
 
 // stepLog creates nothing, since the node may run as another user.
 func stepLog(path string) Finding {
+	if _, err := steplog.Size(path); err != nil {
+		return Finding{"step log", Fail, err.Error(), "set step_log to a file that is no link, folder or device"}
+	}
 	err := unix.Access(path, unix.W_OK)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = unix.Access(filepath.Dir(path), unix.W_OK)

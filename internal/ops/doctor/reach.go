@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 
@@ -67,18 +66,13 @@ func greet(ctx context.Context, node *config.Node, site string, relay config.Rel
 	if err == nil {
 		return conn.Close()
 	}
-	if want == node.Identity && canBind(node.Listen) {
+	if want == node.Identity && !relayListens(ctx, node) {
 		return fmt.Errorf("%w: %w", errNotRunning, err)
 	}
 	return err
 }
 
 var errNotRunning = errors.New("this relay is not running")
-
-func canBind(addr string) bool {
-	listener, err := net.Listen("tcp", addr)
-	return err == nil && listener.Close() == nil
-}
 
 func judge(site string, failures []error) Finding {
 	first := cmp.Or(failures...)
@@ -95,7 +89,7 @@ func judge(site string, failures []error) Finding {
 
 func remedy(err error) string {
 	if errors.Is(err, errNotRunning) {
-		return "start braid relay here"
+		return "start braid relay here, once its ports are free"
 	}
 	return secure.Remedy(err)
 }

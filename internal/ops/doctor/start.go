@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,8 @@ import (
 	"github.com/braid-net/braid/internal/sys/secure"
 )
 
-// obstacles names the settings that would keep a node from starting. It only warns of one that a flag, or another user's rights, may overcome.
+// obstacles names the settings that would keep a node from starting. It only warns of one that another user's rights may overcome,
+// or that a host may not use: the default socket, and whatever a running agent may have replaced by a flag.
 func obstacles(ctx context.Context, node *config.Node) (findings []Finding) {
 	for _, offer := range node.Offer {
 		folder, err := os.OpenRoot(offer.Path)
@@ -30,24 +30,12 @@ func obstacles(ctx context.Context, node *config.Node) (findings []Finding) {
 		findings = append(findings, Finding{"offer " + offer.Name, failUnless(errors.Is(err, fs.ErrPermission)), err.Error(),
 			"make that folder for the agent's user, or correct its path, in which ~ is not expanded"})
 	}
+	running := sync.OnceValue(func() bool { return node.Role == pki.Host && mayBeRunning(ctx, node) })
 	if err := checkSocket(node.Socket); node.Role == pki.Host && err != nil {
-		findings = append(findings, Finding{"socket", Warn, err.Error(), "make that folder, correct socket, or give the agent --socket"})
+		mayWork := node.HasDefaultSocket() || errors.Is(err, fs.ErrPermission) || running()
+		findings = append(findings, Finding{"socket", failUnless(mayWork), err.Error(), "make that folder for the agent's user, correct socket, or give the agent --socket"})
 	}
-	addresses := []string{node.Admin}
-	for _, tunnel := range node.Forward.Tunnels {
-		addresses = append(addresses, tunnel.Listen)
-	}
-	running := sync.OnceValue(func() bool { return mayBeRunning(ctx, node) })
-	for i, err := range bindAll(addresses) {
-		switch {
-		case err == nil, errors.Is(err, unix.EADDRINUSE) && running():
-		case i == 0:
-			findings = append(findings, Finding{"admin port", failUnless(node.Role == pki.Host), err.Error(), "stop whatever has that port, or give this node another admin address"})
-		default:
-			findings = append(findings, Finding{"tunnel port", failUnless(errors.Is(err, fs.ErrPermission)), err.Error(), "stop whatever has that port, or change the tunnel's listen"})
-		}
-	}
-	return findings
+	return append(findings, checkPorts(ctx, node, running)...)
 }
 
 func failUnless(mayWork bool) Verdict {
@@ -63,40 +51,26 @@ func checkSocket(path string) error {
 	}
 	info, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(filepath.Dir(path))
+		err = canCreate(path)
 	} else if err == nil && info.Mode().Type() != fs.ModeSocket {
 		return fmt.Errorf("%s exists, and is no socket", path)
 	}
 	return err
 }
 
-// bindAll holds all the addresses that are not empty at once, as the node would.
-func bindAll(addresses []string) []error {
-	failures := make([]error, len(addresses))
-	for i, address := range addresses {
-		if address == "" {
-			continue
-		}
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			defer listener.Close()
-		}
-		failures[i] = err
+func canCreate(path string) error {
+	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
+		return fmt.Errorf("%s cannot be made: %w", path, err)
 	}
-	return failures
+	return nil
 }
 
+// mayBeRunning asks a host's relays.
 func mayBeRunning(ctx context.Context, node *config.Node) bool {
-	switch node.Role {
-	case pki.Relay:
-		return !canBind(node.Listen)
-	case pki.Host:
-		for deadline := time.Now().Add(claimTime); time.Now().Before(deadline); time.Sleep(claimPause) { // relays may not have heard of one that has just started
-			if answers := claim(ctx, node); !slices.Contains(answers, nil) || errors.Is(errors.Join(answers...), secure.ErrTaken) {
-				return true
-			}
+	for deadline := time.Now().Add(claimTime); time.Now().Before(deadline); time.Sleep(claimPause) { // relays may not have heard of one that has just started
+		if answers := claim(ctx, node); !slices.Contains(answers, nil) || errors.Is(errors.Join(answers...), secure.ErrTaken) {
+			return true
 		}
-		return false
 	}
-	return true
+	return false
 }

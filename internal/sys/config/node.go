@@ -83,6 +83,9 @@ func (n *Node) Unusable() string {
 	return ""
 }
 
+// HasDefaultSocket reports whether a host's socket is the one that it has if its node file names none.
+func (n *Node) HasDefaultSocket() bool { return n.Socket == n.path(socketName) }
+
 // NodeFile returns the path of a node's file within Init's directory.
 func NodeFile(dir string, id pki.Identity) string {
 	return filepath.Join(dir, folderName(id), nodeName)

@@ -168,11 +168,20 @@ func (l *Log) fill(lines [][]byte) (left [][]byte, err error) {
 	return lines[fit:], nil
 }
 
-func (l *Log) open() (f *os.File, size int64, err error) {
-	if info, err := os.Lstat(l.path); err == nil && !info.Mode().IsRegular() { // it would be renamed, and a pipe would never open
-		return nil, 0, fmt.Errorf("%s is %w", l.path, errNotPlain)
+// Size returns that of a log's file, or 0 if it finds none. It fails only for a path that Open refuses.
+func Size(path string) (size int64, err error) {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // it would be renamed, and a pipe would never open
+		return 0, fmt.Errorf("%s is %w", path, errNotPlain)
 	} else if err == nil {
 		size = info.Size()
+	}
+	return size, nil
+}
+
+func (l *Log) open() (f *os.File, size int64, err error) {
+	size, err = Size(l.path)
+	if err != nil {
+		return nil, 0, err
 	}
 	f, err = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	return f, size, err

@@ -13,6 +13,9 @@ import (
 // InReserve reports whether this host has no seat, and keeps the state after every commit or may yet be given it by its caller.
 func (e *Elastic) InReserve() bool { return e.standing.seat == 0 && e.reserve == e.Commits()+1 }
 
+// KeepReserve says that it does, though it has not been excluded.
+func (e *Elastic) KeepReserve() { e.reserve = e.Commits() + 1 }
+
 // DropReserve says that it does not.
 func (e *Elastic) DropReserve() { e.reserve = 0 }
 
@@ -37,6 +40,15 @@ func (r *record) reserveSites() (sites [][]mesh.Host) {
 	return sites
 }
 
+// holders returns those and the members'.
+func (r *record) holders() [][]mesh.Host {
+	sites := r.reserveSites()
+	for _, s := range r.seats {
+		sites = append(sites, s.Hosts)
+	}
+	return sites
+}
+
 // inReserve returns the hosts of this site that may keep one.
 func (d *delegate) inReserve() (hosts hostList) {
 	e := d.host
@@ -52,12 +64,17 @@ func (d *delegate) inReserve() (hosts hostList) {
 		if n != nil {
 			keeps = !n.leaving && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.wouldKeep() && n.standing.holds == e.Commits()+1) || (lately && n.standing.seat != 0 && n.standing.health != resigned))
 		}
-		inDoubt := seated && e.standing.seat == 0 && !d.revival.abdicated && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
-		if keeps && !inDoubt && e.post.now.Sub(c.heard) < keepTime {
+		if keeps && (!d.doubts(c) || d.revival.abdicated || d.revival.urgent) && e.post.now.Sub(c.heard) < keepTime {
 			hosts = append(hosts, c.host)
 		}
 	}
 	return hosts
+}
+
+// doubts reports whether a host has voted through a delegate that has gone. Its caller shares no state until it is told the outcome.
+func (d *delegate) doubts(c *contact) bool {
+	e, n := d.host, c.last
+	return e.record.sites().Has(e.cfg.Self.Site) && e.standing.seat == 0 && n != nil && n.standing.seat != 0 && e.inDoubt(n.stepState.voted)
 }
 
 func (e *Elastic) ownReserve() hostList {
@@ -67,9 +84,9 @@ func (e *Elastic) ownReserve() hostList {
 	return hostList{e.cfg.Self}
 }
 
-// noteReserve takes in a host's own word, which it gives to the members while its first host is away.
+// noteReserve takes in a host's own word that it has the state, in reserve or with a seat. It gives that to other sites while its first host is away.
 func (d *delegate) noteReserve(from mesh.Host, n *notice) {
-	if n.record.job == d.host.record.job && n.place != 0 && len(n.inReserve) > 0 {
+	if n.record.job == d.host.record.job && n.place != 0 && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)) {
 		d.reserves[from] = d.host.post.now
 	} else {
 		delete(d.reserves, from)
@@ -90,9 +107,9 @@ func (d *delegate) mayKeep(hosts []mesh.Host, group int) bool {
 		return false
 	}
 	switch n := c.last; {
-	case n != nil && n.failure != healthy:
+	case n != nil && n.failure != healthy && n.failure != replaced:
 		return false
-	case n == nil || !n.record.exists(): // its first host has restarted, and has yet to speak for the rest
+	case n == nil || !n.record.exists() || n.failure == replaced: // its first host is new, and has yet to speak for the rest
 		return holder != hosts[0]
 	default:
 		unaware := (n.record.sites() &^ p.record.sites()).Has(holder.Site) && !(n.leaving && holder == c.host)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # One site's part of a training run. Submit it at every site:
 #
-#   BRAID_SITE=tokyo sbatch --nodes 64 train.sbatch --nproc-per-node 8 train.py
+#   BRAID_SITE=tokyo BRAID_JOB=run-17 sbatch --nodes 64 train.sbatch --nproc-per-node 8 train.py
 #
 # Its arguments are torchrun's. docs/launching.md has the rest.
 #SBATCH --job-name=braid
@@ -14,7 +14,7 @@ set -euo pipefail
 export BRAID_SITE=${BRAID_SITE:?set it to this site\'s name in the cluster file}
 export BRAID_KEYS=${BRAID_KEYS:-$HOME/braid}   # where the output of braid export was unpacked
 export BRAID_FIRST_HOST=${BRAID_FIRST_HOST:-0} # jobs that run at once need different hosts
-# The ranks also read BRAID_SITES and BRAID_JOB, if they are set.
+# The ranks also read BRAID_SITES and BRAID_JOB. An elastic run needs that name: the same at every site, and new for each run.
 
 # torchrun takes its options from these. Its ranks meet at the job's first node.
 first=$(scontrol show hostnames | sed -n 1p)

@@ -3,7 +3,6 @@
 | Bug | Why it has none |
 | --- | --- |
 | A forwarder resets closed connections past 1 GiB, or exits with an error though nothing was lost | No test that is expected to fail was written |
-| [Diagnoses and captures are off on overloaded machines](bugs/lab-tests-on-an-overloaded-machine.md) | It takes a machine that is overloaded |
 | [About one in 2,000 new seeds of the simulator fails](bugs/seeds-that-fail.md) | A seed's verdict changes with any change of timing |
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |

@@ -93,6 +93,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [certificates.md](certificates.md): our own small authority, renewed and revoked while nodes run
 - [host-keys.md](host-keys.md): a host stays a number with a key, though a scheduler picks the machine
 - [site-ids.md](site-ids.md): a site keeps its number for good, so a cluster can change while it runs
+- [check-of-operating.md](check-of-operating.md): the leads on operating, and the threat model's claims, on real processes
 - [upgrades.md](upgrades.md): one encoding that can grow
 - [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
 - [watching.md](watching.md): all that operators see comes from the table and the plan

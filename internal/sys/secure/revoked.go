@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
-// maxRevocations holds 70,000 certificates.
+// maxRevocations holds about 40,000 replaced keys.
 const maxRevocations = 4 << 20
 
 func (c *Conn) tellRevocations(creds *pki.Credentials) error {

@@ -327,7 +327,8 @@ func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
 		if j.closed {
 			failure = net.ErrClosed
 		} else if !try(now) {
-			if failure = j.core.Ledger().Err(); failure != nil {
+			failure = j.core.Ledger().Err()
+			if failure != nil {
 				failure = cmp.Or(j.checkFoundersLocked(), failure)
 			}
 			return failure != nil

@@ -91,7 +91,10 @@ func (e *InDoubtError) Resolve(ctx context.Context) error {
 }
 
 func (e *InDoubtError) Error() string {
-	text := fmt.Sprintf("step %d is in doubt: waiting for %s", e.Step, e.Site)
+	text := fmt.Sprintf("step %d is in doubt", e.Step)
+	if e.Site != "" {
+		text += ": waiting for " + e.Site
+	}
 	if e.Reason != "" {
 		text += ": " + e.Reason
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -165,7 +166,7 @@ func (r *stagedRelay) start() {
 			desk.Finish(time.Now(), batch)
 		})
 	}
-	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), func() { after(0, work) })
+	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), badge.OfRelay(r.Site, r.Relay, s.lives), func() { after(0, work) })
 	r.desk = desk
 	desk.SetFile(s.revision, s.relayIDs())
 	var tick func()
@@ -210,6 +211,9 @@ func (r *stagedRelay) Listed(site mesh.Site) bool {
 }
 
 func (r *stagedRelay) Send(_ time.Time, p panel.Pull) {
+	if liar := r.stage.liar; liar != nil {
+		liar.spoil(&p)
+	}
 	r.stage.after(delayBetween(r.Site, p.To.Site), func() {
 		if to := r.stage.relays[p.To.Site][p.To.Relay]; to.hears(r.Site) {
 			to.desk.TakePull(p, to)
@@ -227,35 +231,54 @@ func delayBetween(a, b mesh.Site) time.Duration {
 // ask has a site's relays answer a question.
 func (a *actor) ask(f *wire.Frame) {
 	s, from, to := a.stage, a.core.Self(), f.Dest().Site
-	q, err := wire.Unseal[panel.Question](f)
-	if err != nil {
-		s.Errorf("%v asked a question that does not decode: %v", from, err)
-	}
 	for !f.Arrived() {
 		f.Advance()
 	}
-	reply := func(_ time.Time, answer panel.Answer) {
-		if s.forge != nil {
-			s.forge(q, &answer)
-		}
+	q, err := panel.ReadQuestion(f)
+	if err != nil {
+		s.Errorf("%v asked a question that does not decode: %v", from, err)
+	}
+	reply := func(by uint8, answer *wire.Frame) {
 		time.AfterFunc(delayBetween(from.Site, to), func() {
 			s.mu.Lock()
 			unplugged, strict := a.unplugged, s.strict
 			s.mu.Unlock()
 			if !unplugged {
 				a.driver.Do(func(now time.Time) {
-					if !strict || slices.Contains(a.core.RelaysOf(to), answer.Voter.Relay) {
-						a.core.FromRelay(now, 0, answer.Frame(f.Back()))
+					if !strict || slices.Contains(a.core.RelaysOf(to), by) {
+						a.core.FromRelay(now, 0, answer)
 					}
 				})
 			}
 		})
 	}
 	s.after(delayBetween(from.Site, to), func() {
+		if s.liar != nil && s.liar.Site == to && s.liar.hears(from.Site) {
+			s.liar.meddle(f, q, reply)
+		}
 		for _, r := range s.relays[to] {
 			if r.hears(to) && (!r.secluded || from.Site == to) && !s.parted(from, relaysOf(to)) {
-				r.desk.Ask(time.Now(), q, reply)
+				r.serve(q, reply)
 			}
 		}
+	})
+}
+
+// serve has the relay answer, and sign whatever the stage has it forge.
+func (r *stagedRelay) serve(q panel.Asked, reply func(by uint8, answer *wire.Frame)) {
+	s := r.stage
+	if !q.IsFor(r.Relay) {
+		return
+	}
+	encode, err := r.desk.Admit(q)
+	if err != nil {
+		s.Errorf("relay %v refused a host's question: %v", r.Address, err)
+		return
+	}
+	r.desk.Ask(time.Now(), q.Question, func(_ time.Time, answer panel.Answer) {
+		if s.forge != nil {
+			s.forge(q.Question, &answer)
+		}
+		reply(r.Relay, encode(answer))
 	})
 }

@@ -40,6 +40,7 @@ type stage struct {
 	restarted []panel.Address
 	strict    bool                                // see refuseUnlisted
 	forge     func(panel.Question, *panel.Answer) // if set, it may change each answer
+	liar      *liar
 	annals
 }
 

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -12,7 +14,7 @@ import (
 
 // takeQuestion borrows a host's question, and gives each sibling that is asked a copy, unless it came from one.
 func (r *Relay) takeQuestion(now time.Time, f *wire.Frame) error {
-	q, err := wire.Unseal[panel.Question](f)
+	q, err := panel.ReadQuestion(f)
 	if err != nil {
 		return err
 	}
@@ -21,13 +23,31 @@ func (r *Relay) takeQuestion(now time.Time, f *wire.Frame) error {
 			r.pass(now, sibling, f.Clone())
 		}
 	}
-	back := f.Back()
-	r.cfg.Desk.Ask(now, q, func(now time.Time, answer panel.Answer) {
+	if !q.IsFor(r.cfg.ID) {
+		return nil
+	}
+	encode, err := r.cfg.Desk.Admit(q)
+	if err != nil {
+		r.refuse(now, f.Source(), err)
+		return nil
+	}
+	r.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) {
 		delivered := r.stats.Delivered
-		r.forward(now, answer.Frame(back))
+		if f := encode(answer); f != nil {
+			r.forward(now, f)
+		}
 		r.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
 	})
 	return nil
+}
+
+// refuse counts a question that its host has not signed.
+func (r *Relay) refuse(now time.Time, from mesh.Host, why error) {
+	r.stats.Dropped[Forbidden]++
+	if errors.Is(why, panel.ErrUnsigned) {
+		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.HostSubject(from),
+			Detail: "signs nothing, so it cannot change or end a run that newer hosts have founded"})
+	}
 }
 
 // shuns reports whether traffic avoids a relay's lane to the outlet's site. That may be this relay.
@@ -75,8 +95,12 @@ func (r peers) InReach(now time.Time, site mesh.Site) (ids []uint8) {
 func (r peers) Listed(site mesh.Site) bool { return site != r.cfg.Site || len(r.cfg.Relays) > 1 }
 
 func (r peers) Send(now time.Time, p panel.Pull) {
-	if route := r.route(now, p.To.Site); route != nil {
-		r.forward(now, p.Frame(route))
+	route := r.route(now, p.To.Site)
+	if route == nil {
+		return
+	}
+	if f := p.Frame(route); f != nil {
+		r.forward(now, f)
 	}
 }
 

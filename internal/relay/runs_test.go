@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -11,7 +12,7 @@ import (
 func newDesk(site mesh.Site, id uint8) *panel.Desk { return deskOn(new(panel.Memory), site, id) }
 
 func deskOn(disk *panel.Memory, site mesh.Site, id uint8) *panel.Desk {
-	return panel.NewDesk(panel.NewAcceptor(site, id, disk, rand.New(rand.NewPCG(1, 2))), func() {})
+	return panel.NewDesk(panel.NewAcceptor(site, id, disk, rand.New(rand.NewPCG(1, 2))), badge.OfRelay(site, id, 0), func() {})
 }
 
 func (r *rig) syncDisk() {

@@ -2,10 +2,10 @@ package commit
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -33,10 +33,7 @@ const (
 )
 
 func (s Secret) sign(p purpose, text []byte) []byte {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write([]byte{byte(p)})
-	mac.Write(text)
-	return mac.Sum(nil)
+	return keyring.Tag(s[:], []byte{byte(p)}, text)
 }
 
 // secretFor returns the one to tell with some news: its run's, or else the one that this host would found a run with.

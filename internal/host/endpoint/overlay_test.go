@@ -35,6 +35,7 @@ type overlay struct {
 type site struct {
 	*endpoint.Endpoint
 	relay  *panel.Acceptor
+	desk   *panel.Desk // only to sign its answers
 	outbox []*wire.Frame
 	status wire.Status
 	last   map[mesh.Site]wire.Packet // sent to each other site
@@ -62,8 +63,9 @@ func (o *overlay) start(i mesh.Site, sites int, life uint64) *site {
 	s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
 		Relays: []uint8{0}, Multipath: true, Lend: true, Credentials: badge.Of(mesh.Host{Site: i}), Rand: rand.New(rand.NewPCG(life, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
 	s.relay = panel.NewAcceptor(i, 0, &panel.Memory{}, rand.New(rand.NewPCG(0, uint64(i))))
+	s.desk = panel.NewDesk(s.relay, badge.OfRelay(i, 0, 0), func() {})
 	if int(i) < len(o.sites) {
-		s.relay = o.sites[i].relay
+		s.relay, s.desk = o.sites[i].relay, o.sites[i].desk
 	}
 	s.SetRelaysOfSites(slices.Repeat([][]uint8{{0}}, sites))
 	s.Access.Attach(0, s)
@@ -124,7 +126,10 @@ func (o *overlay) carry(f *wire.Frame) {
 }
 
 func (o *overlay) answer(f *wire.Frame) {
-	q, err := wire.Unseal[panel.Question](f)
+	for !f.Arrived() {
+		f.Advance()
+	}
+	q, err := panel.ReadQuestion(f)
 	if err != nil {
 		o.t.Fatal(err)
 	}
@@ -132,8 +137,12 @@ func (o *overlay) answer(f *wire.Frame) {
 	if from != to && (o.cut.Has(from) || o.cut.Has(to)) {
 		return
 	}
-	back := o.sites[to].relay.Answer(q).Frame(wire.Header{Route: slices.Compact([]mesh.Site{to, from})})
-	if from != to {
+	encode, err := o.sites[to].desk.Admit(q)
+	if err != nil {
+		o.t.Fatal(err)
+	}
+	back := encode(o.sites[to].relay.Answer(q.Question))
+	for !back.Arrived() {
 		back.Advance()
 	}
 	o.sites[from].FromRelay(o.now, 0, back)

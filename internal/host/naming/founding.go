@@ -188,7 +188,11 @@ func idOf(draft panel.View, words []Word) panel.RunID {
 	for _, w := range words {
 		b = wire.AppendU64s(b, w.Attempt)
 	}
-	return xxh3.Hash128(b).Bytes()
+	id := panel.RunID(xxh3.Hash128(b).Bytes())
+	if draft.Noted { // every founder has protocol 3
+		return id.AsSigned()
+	}
+	return id
 }
 
 func firstView(draft panel.View, words []Word) panel.View {

@@ -2,9 +2,12 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -76,14 +79,21 @@ func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
 		first, turn = cmp.Or(usual, first), 0
 	}
 	t.unanswered[to] = cmp.Or(len(q.Relays), len(t.Access.Table[to].Relays))
-	if f := q.Frame(wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
+	if f := t.client.Frame(q, wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
 		first.Send(now, f)
 	}
 }
 
 func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
-	answer, err := wire.Unseal[panel.Answer](f)
-	if err != nil || answer.Voter.Life == 0 || answer.Voter.Site != f.Source().Site {
+	answer, err := t.client.Open(f)
+	switch {
+	case errors.Is(err, panel.ErrUnsigned):
+		t.Access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
+			Detail: "signs nothing, so newer hosts' jobs take it for silent"})
+		return Used
+	case errors.Is(err, keyring.ErrForged): // so is a late one, from before its relay or this host restarted
+		return Used
+	case err != nil:
 		return Invalid
 	}
 	t.unanswered[answer.Voter.Site]--

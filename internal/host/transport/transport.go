@@ -173,6 +173,7 @@ type Transport struct {
 	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	client        *panel.Client
 	referrals     referrals
 	newestFile    panel.Edition      // that any relay has answered with
 	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
@@ -224,6 +225,7 @@ func New(cfg Config, now time.Time) *Transport {
 		deadline:    now,
 	}
 	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
+	t.client = panel.NewClient(cfg.Credentials, t.incarnation)
 	t.referrals = referrals{awaited: map[panel.Address]time.Time{}, referrers: map[uint64]mesh.Host{}}
 	t.SetHosts(cfg.Hosts)
 	return t

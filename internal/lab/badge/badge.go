@@ -1,10 +1,11 @@
-// Package badge stands in for hosts' certificates in virtual time, where real ones would need a clock and
+// Package badge stands in for nodes' certificates in virtual time, where real ones would need a clock and
 // cost more than all else. Anyone can forge a badge, but damage to what it has signed shows.
 package badge
 
 import (
 	"bytes"
 	"crypto/sha512"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,19 @@ func Of(h mesh.Host) *Badge {
 	return &Badge{host: h, random: rand.NewChaCha8([32]byte(certificate(h, 0)))}
 }
 
+// OfRelay returns a relay's, for one of its lives.
+func OfRelay(site mesh.Site, id uint8, life uint64) *Badge {
+	b, seed := Of(relayAsHost(site, id)), certificate(relayAsHost(site, id), 0)
+	binary.BigEndian.PutUint64(seed[4:], life)
+	b.random.Seed([32]byte(seed))
+	return b
+}
+
+// relayAsHost gives a relay a number that no host has.
+func relayAsHost(site mesh.Site, id uint8) mesh.Host {
+	return mesh.Host{Site: site, ID: mesh.MaxHosts + uint16(id)}
+}
+
 func certificate(h mesh.Host, serial byte) []byte {
 	c := make([]byte, size)
 	c[0], c[1], c[2], c[3] = serial, byte(h.Site), byte(h.ID>>8), byte(h.ID)
@@ -55,6 +69,19 @@ func (b *Badge) Check(h mesh.Host, c []byte) (keyring.Signer, error) {
 		return its, nil
 	}
 	return nil, errors.New("not a good badge of that host's")
+}
+
+// CheckRelay implements keyring.Notary.
+func (b *Badge) CheckRelay(site mesh.Site, id uint8, c []byte) (keyring.Signer, error) {
+	return b.Check(relayAsHost(site, id), c)
+}
+
+// CheckAnyHost implements keyring.Notary.
+func (b *Badge) CheckAnyHost(c []byte) (keyring.Signer, error) {
+	if len(c) != size || binary.BigEndian.Uint16(c[2:]) >= mesh.MaxHosts {
+		return nil, errors.New("not a host's badge")
+	}
+	return holder{b, c}, nil
 }
 
 // Revocations implements keyring.Credentials.

@@ -58,8 +58,8 @@ var hooks = []hook{
 			next, chosen = e.views.successor(r.draft(), d.memberNews(a))
 		}`},
 	{file: "host/naming/keeper.go", at: "k.later.Number > k.view.Number", after: " && !plant.On(plant.TwoMemberships) && !plant.On(plant.StaleView)"},
-	{file: "proto/panel/record.go", at: "r.Standing != Unknown && !v.Stamp().After(r.View.Stamp())", before: `plant.On(plant.StaleView) && v.Number > 0 && v.Number < r.View.Number {
-			r.View = View{}
+	{file: "proto/panel/record.go", at: "!e.lacks(v)", before: `plant.On(plant.StaleView) && v.Number > 0 && v.Number < e.View.Number {
+			e.View = View{}
 		}
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},

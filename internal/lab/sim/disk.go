@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -44,7 +45,7 @@ func (p *process) openDesk() (desk *panel.Desk) {
 		})
 	}
 	random := rand.New(rand.NewPCG(uint64(p.epoch.UnixNano()), uint64(p.lives)))
-	desk = panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), func() { p.after(0, work) })
+	desk = panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), badge.OfRelay(p.site, uint8(p.id), uint64(p.lives)), func() { p.after(0, work) })
 	if n := p.world.name; n != nil && n.turns != nil {
 		desk.SetFile(newRevision, p.world.relaysOfSites())
 	}

@@ -26,6 +26,7 @@ var (
 	SiteLeftOut = define("site_left_out", Warning, "the others go on; to bring it back, start its ranks again with the same job name")
 	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
 	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
+	Unsigned    = define("unsigned", Warning, "upgrade it; relays go before hosts")
 	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")
 
 	DiskFailing = define("disk_failing", Error, "it still forwards; make room in its state directory, or make that writable, before you restart it")

@@ -9,7 +9,6 @@
 package keyring
 
 import (
-	"crypto/ecdh"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -21,14 +20,11 @@ import (
 
 // Credentials are a host's certificate, its trust in others', and its randomness.
 type Credentials interface {
-	// Certificate returns the host's own, and a function that signs with its key.
-	Certificate() (certificate []byte, sign func(text []byte) []byte)
+	Notary
 	// Check returns the holder of a certificate, unless that is not now a good one of that very host's.
 	Check(h mesh.Host, certificate []byte) (Signer, error)
 	// Revocations changes whenever more has been revoked.
 	Revocations() string
-	// Draw fills p with bytes that nobody can guess.
-	Draw(p []byte)
 }
 
 // Signer is the holder of a certificate.
@@ -55,7 +51,7 @@ type party struct {
 type Ring struct {
 	credentials Credentials
 	self        party
-	private     *ecdh.PrivateKey
+	private     Private
 	count       uint64
 	nonce       [wire.NonceSize]byte
 	reviewed    string // the revocations, when the sessions were last held against them
@@ -66,11 +62,9 @@ type Ring struct {
 
 // New returns a ring that has no peers.
 func New(credentials Credentials, self mesh.Host, incarnation uint64) *Ring {
-	var secret [shareSize]byte
-	credentials.Draw(secret[:])
-	private := must(ecdh.X25519().NewPrivateKey(secret[:]))
+	private := DrawPrivate(credentials)
 	return &Ring{credentials: credentials, private: private, sessions: make(map[mesh.Host]*session),
-		self: party{self, incarnation, [shareSize]byte(private.PublicKey().Bytes())}}
+		self: party{self, incarnation, private.Share()}}
 }
 
 // must is for calls that fail only if a size is wrong.

@@ -1,9 +1,6 @@
 package keyring
 
 import (
-	"crypto/ecdh"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -81,11 +78,11 @@ func (r *Ring) Verify(from mesh.Host, p wire.Packet) (payload []byte, c Card, er
 
 // Trust agrees keys with a card's process, in place of any with another of its host's. It fails for a share that gives no secret.
 func (r *Ring) Trust(c Card) error {
-	shared, err := r.private.ECDH(must(ecdh.X25519().NewPublicKey(c.share[:])))
+	secret, err := r.private.agree(c.share)
 	if err != nil {
 		return err
 	}
-	s := &session{peer: c.party, signer: c.signer, secret: must(hkdf.Extract(sha256.New, shared, nil))}
+	s := &session{peer: c.party, signer: c.signer, secret: secret}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.sessions[c.host] = s

@@ -6,11 +6,10 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
-	// MaxStored is the size at which a store takes no more claims: some twenty million finished runs.
+	// MaxStored is the size at which a store takes no more claims: some five million finished runs.
 	MaxStored = 1 << 30
 	// lateEnds is how many ended processes are kept in mind, for views that reach the relay after their delegates have ended.
 	lateEnds = 1024
@@ -25,13 +24,14 @@ type Acceptor struct {
 	// Limit is MaxStored, unless it is changed.
 	Limit int64
 
-	self    Voter
-	storage Storage
-	rand    *rand.Rand
-	gone    []Process
-	synced  bool    // in this life: until then, what is read may have been written by the last and never synced
-	fault   error   // why the disk cannot be written
-	unsaved unsaved // since it could not; nil without a fault
+	self     Voter
+	storage  Storage
+	rand     *rand.Rand
+	examiner examiner // of what it pulls
+	gone     []Process
+	synced   bool    // in this life: until then, what is read may have been written by the last and never synced
+	fault    error   // why the disk cannot be written
+	unsaved  unsaved // since it could not; nil without a fault
 }
 
 // NewAcceptor begins a life. Its random numbers must differ from those of every other.
@@ -100,23 +100,23 @@ func (a *Acceptor) hostEnded(x index, p Process) {
 		a.gone = append(a.gone[max(len(a.gone)+1-lateEnds, 0):], p)
 	}
 	for _, e := range slices.Collect(x.under(delegateKey(p), RunID{})) {
-		a.keep(x, e, e.Record)
+		a.keep(x, e, e, nil)
 	}
 }
 
-// keep replaces an entry's record, and returns the entry as it then is.
-func (a *Acceptor) keep(x index, old entry, r Record) (e entry, fits bool) {
-	e = entry{old.copy, r, old.copied}
+// keep replaces an entry, given the certificates of any new warrants, and returns it as it then is.
+func (a *Acceptor) keep(x index, old, e entry, cs Certificates) (kept entry, fits bool) {
 	e.learn(a.gone)
 	switch {
-	case r.Standing == Unknown || r.Standing.Finished():
-		e = entry{Record: Record{Run: r.Run, Elastic: r.Elastic, Standing: r.Standing}}
+	case e.Standing == Unknown || e.Standing.Finished():
+		e = entry{Record: Record{Run: e.Run, Elastic: e.Elastic, Standing: e.Standing}, warrants: Warrants{Standing: e.warrants.Standing}}
 	case e.copy == 0:
 		e.copy = a.rand.Uint64() | 1
 	}
 	if !x.put(old, e) {
 		return old, false
 	}
+	x.keepCertificates(&e, cs)
 	return e, true
 }
 
@@ -131,9 +131,9 @@ func (a *Acceptor) answer(x index, q Question) Answer {
 	case q.Verb == Claim && e.Standing == Unknown && len(a.unsaved) >= maxUnsaved:
 		answer.Refusal = DiskFailed
 	default:
-		r, fits := e.Record, false
-		answer.Refusal = r.apply(q)
-		e, fits = a.keep(x, e, r)
+		next, fits := e, false
+		answer.Refusal = next.apply(q)
+		e, fits = a.keep(x, e, next, Certificates{q.Certificate})
 		if !fits {
 			answer.Refusal = Invalid
 		}
@@ -142,50 +142,46 @@ func (a *Acceptor) answer(x index, q Question) Answer {
 	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && (x.onDisk(q.Run) || errors.Is(a.fault, ErrUnread)) {
 		answer.Voter.Copy = 0
 	}
+	p := page{room: MaxRecord - answerRoom}
+	p.fits(x, 0, e.warrants.Standing)
 	switch {
 	case q.Verb == Look || q.Verb == Claim:
-		answer.Records, answer.More = others(x, q)
+		answer.More = p.addOthers(x, q)
 	case (q.Verb == Store || q.Verb == Accept) && answer.Refusal == Granted:
 	case e.copy != 0 && (q.Verb != Check || answer.Stamp.After(q.Stamp)):
-		answer.Records = []Record{e.Record}
+		p.add(x, e)
 	}
+	answer.Records, answer.Warrant, answer.Warrants, answer.Certificates = p.records, e.warrants.Standing, p.warrants, p.certificates
 	return answer
 }
 
 // apply is the rule for every verb that writes.
-func (r *Record) apply(q Question) Refusal {
-	if r.Standing == Unknown {
-		r.Name, r.Elastic = q.Name, q.Elastic
-	}
+func (e *entry) apply(q Question) Refusal {
 	switch {
 	case !q.sensible():
 		return Invalid
-	case q.Verb == Close:
-		r.Standing = max(r.Standing, Closed)
-	case q.Verb == End:
-		r.Standing = Ended
-	case q.Verb == Fence:
-		if r.Standing == Unknown {
-			r.View = q.View
+	case q.Verb >= Fence:
+		if e.Standing == Unknown {
+			e.advance(q.record(), q.Warrants.View)
 		}
-		r.Standing = max(r.Standing, Fenced)
-	case r.Standing >= Fenced:
+		e.raise(q.Verb.standing(), q.Warrants.Standing)
+	case e.Standing >= Fenced:
 		return Over
 	default:
-		r.advance(q.View)
+		e.advance(q.record(), q.Warrants.View)
 	}
-	r.learn(q.Gone)
+	e.learn(q.Gone)
 	switch {
-	case q.Verb == Store && r.View.Stamp().After(q.View.Stamp()):
+	case q.Verb == Store && e.View.Stamp().After(q.View.Stamp()):
 		return Superseded
 	case q.Verb != Prepare && q.Verb != Accept:
 		return Granted
-	case r.View.Number > q.View.Number || r.Promised.After(q.Ballot):
+	case e.View.Number > q.View.Number || e.Promised.After(q.Ballot):
 		return Superseded
 	case q.Verb == Accept:
-		r.Accepted, r.Successor = q.Ballot, q.Successor
+		e.Accepted, e.Successor = q.Ballot, q.Successor
 	}
-	r.Promised = q.Ballot
+	e.Promised = q.Ballot
 	return Granted
 }
 
@@ -200,31 +196,5 @@ func (q *Question) sensible() bool {
 	case q.Verb == Prepare || q.Verb == Accept:
 		return q.View.Number > 0 && q.Ballot.After(Ballot{}) && (q.Verb == Prepare || q.Successor.Number > q.View.Number)
 	}
-	return true
-}
-
-// others returns the runs that founders must deal with.
-func others(x index, q Question) (records []Record, more bool) {
-	p := page{room: MaxRecord}
-	for e := range x.under(nameKey(q.Name), q.After) {
-		if e.Run != q.Run && e.Related(q.View.Firsts) && !p.add(e.Record) {
-			return p.records, true
-		}
-	}
-	return p.records, false
-}
-
-// page is as many records as fit some room, or else one.
-type page struct {
-	records []Record
-	room    int
-}
-
-func (p *page) add(r Record) (fits bool) {
-	p.room -= len(wire.Append(nil, wire.Newest, r))
-	if (p.room < 0 && len(p.records) > 0) || len(p.records) == mostRecords {
-		return false
-	}
-	p.records = append(p.records, r)
 	return true
 }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unique"
 
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -31,6 +33,10 @@ type Desk struct {
 
 	acceptor *Acceptor // only a running batch uses it
 	wake     func()
+
+	examiner examiner // of questions
+	private  keyring.Private
+	keys     memo[caller, []byte] // of answers
 
 	waiting                []*chore
 	taken                  time.Time // when the running batch was; zero if there is none
@@ -63,15 +69,18 @@ func (h Health) Unfit() bool { return h.Fault != nil || h.Delay >= SlowDisk }
 
 // summary is what a check is answered from.
 type summary struct {
-	copy     uint64
-	standing Standing
-	stamp    Stamp
-	checks   uint32
-	copied   []uint64
+	copy        uint64
+	standing    Standing
+	stamp       Stamp
+	checks      uint32
+	copied      []uint64
+	warrant     Warrant               // of the standing
+	certificate unique.Handle[string] // of that
 }
 
-func (e entry) summary() summary {
-	return summary{e.copy, e.Standing, e.View.Stamp(), 0, e.copied}
+func (x index) summary(e entry) summary {
+	certificate := unique.Make(string(slices.Concat(x.certify(nil, e.warrants.Standing)...)))
+	return summary{e.copy, e.Standing, e.View.Stamp(), 0, e.copied, e.warrants.Standing, certificate}
 }
 
 // chore is one piece of work for the disk.
@@ -82,11 +91,14 @@ type chore struct {
 }
 
 // NewDesk takes over an acceptor. It calls wake, which must not block, whenever Take may have something new.
-func NewDesk(a *Acceptor, wake func()) *Desk {
-	return &Desk{acceptor: a, wake: wake, self: a.self, recent: [2]map[RunID]summary{{}}, notebook: notebook{notes: map[RunID]Note{}}}
+// A running batch checks certificates too, so the notary's checks must be safe for concurrent use.
+func NewDesk(a *Acceptor, n keyring.Notary, wake func()) *Desk {
+	a.examiner.notary = n
+	return &Desk{acceptor: a, wake: wake, examiner: examiner{notary: n}, private: keyring.DrawPrivate(n),
+		self: a.self, recent: [2]map[RunID]summary{{}}, notebook: notebook{notes: map[RunID]Note{}}}
 }
 
-// Ask takes a host's question. It calls reply at once, or from Finish, or both; or never, if too much is waiting.
+// Ask takes a question that is known to be a host's. It calls reply at once, or from Finish, or both; or never, if too much is waiting.
 func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 	if !q.IsFor(d.self.Relay) {
 		return
@@ -98,6 +110,9 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 		}
 		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
 		answer.Voter.Copy, answer.Copied, answer.Note = s.copy, s.copied, d.notebook.take(q, s.standing)
+		if len(s.warrant) > 0 {
+			answer.Warrant, answer.Certificates = s.warrant, Certificates{[]byte(s.certificate.Value())}
+		}
 		reply(now, d.signed(now, answer))
 		if !s.stamp.After(q.Stamp) {
 			return
@@ -105,7 +120,7 @@ func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
 	}
 	var answer Answer
 	var s summary
-	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.get(q.Run).summary() }, done: func(now time.Time) {
+	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.summary(x.get(q.Run)) }, done: func(now time.Time) {
 		d.remember(q.Run, s)
 		answer.Checks, answer.Note = d.recent[0][q.Run].checks, d.notebook.take(q, s.standing)
 		reply(now, d.signed(now, answer))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -38,7 +39,9 @@ func newOffice(t *testing.T, relays ...int) *office {
 	return o
 }
 
-func (c *clerk) start() { c.Desk = NewDesk(startAt(c.Address, &c.disk), func() {}) }
+func (c *clerk) start() {
+	c.Desk = NewDesk(startAt(c.Address, &c.disk), badge.OfRelay(c.Site, c.Relay, lives), func() {})
+}
 
 func (c *clerk) InReach(_ time.Time, site mesh.Site) (ids []uint8) {
 	for _, other := range c.office.clerks {

@@ -9,6 +9,7 @@
 //   - Every answer names the relay's life, which is drawn at each start, and its copy of the run, which is
 //     drawn when the run first reaches its disk. So a host can tell a relay that may have forgotten.
 //   - No run is dropped. One that has ended shrinks to its id, which overrides any record of it for ever.
+//   - A relay's key speaks for that relay alone (signed.go), and cannot make up a view, a fence or an end (warrant.go).
 //   - The check of a running job does not wait for the disk.
 //
 // # Map

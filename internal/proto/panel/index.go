@@ -16,14 +16,16 @@ import (
 // What a Storage holds, by the first byte of the key. Numbers in keys are big-endian.
 // Users' disks have this: to change it, raise the format in package runstore, and go on reading the old.
 const (
-	keyPulled     = "p" // a mesh.SiteSet: see Answer.Pulled
-	keyEnds       = "e" // a number: see Pull.Ends
-	keyWills      = "w" // a list of mesh.Will
-	keyOldWill    = "o" // commits, seal: a mesh.Will
-	keyUnmet      = "u" // a list of Address: see elders.go
-	keyRun        = "r" // id: an entry, or for a finished run the one byte of its standing, and wasElastic
-	keyOfName     = "n" // name, id: nothing; one for each unfinished run
-	keyOfDelegate = "d" // site, host, process, id: nothing; one for each of its delegates at this relay's site
+	keyPulled      = "p" // a mesh.SiteSet: see Answer.Pulled
+	keyEnds        = "e" // a number: see Pull.Ends
+	keyWills       = "w" // a list of mesh.Will
+	keyOldWill     = "o" // commits, seal: a mesh.Will
+	keyUnmet       = "u" // a list of Address: see elders.go
+	keyRun         = "r" // id: an entry, or for a finished run the one byte of its standing, and wasElastic
+	keyLastWord    = "s" // id: a lastWord; one for each signed run that is finished
+	keyCertificate = "c" // digest: a certificate that a Warrant names
+	keyOfName      = "n" // name, id: nothing; one for each unfinished run
+	keyOfDelegate  = "d" // site, host, process, id: nothing; one for each of its delegates at this relay's site
 )
 
 const wasElastic = 1 << 7
@@ -33,6 +35,15 @@ type entry struct {
 	copy   uint64
 	Record `wire:"message"`
 	copied []uint64 `since:"3"` // see Answer.Copied
+
+	warrants Warrants `since:"3"`
+	signed   bool     `since:"3"` // only on disk: a relay that keeps warrants wrote it
+}
+
+// lastWord is how a signed run finished.
+type lastWord struct {
+	standing Standing
+	warrant  Warrant
 }
 
 // index reads and writes runs in one transaction, at a relay of one site.
@@ -68,7 +79,19 @@ func (x index) onDisk(id RunID) bool {
 	return x.tx.Get(keyRun+id.key()) != nil
 }
 
+// decode passes over whatever a relay of protocol 2 has stored of a signed run. Nobody would believe that, and no host that signs has counted on it.
 func (x index) decode(id RunID, value []byte) entry {
+	e := x.decodeValue(id, value)
+	if id.Signed() && e.Standing.Finished() {
+		last := setting[lastWord](x, keyLastWord+id.key())
+		e.Standing, e.warrants.Standing = last.standing, last.warrant
+	} else if id.Signed() && !e.signed {
+		return entry{Record: Record{Run: id}}
+	}
+	return e
+}
+
+func (x index) decodeValue(id RunID, value []byte) entry {
 	switch len(value) {
 	case 0:
 		return entry{Record: Record{Run: id}}
@@ -89,6 +112,7 @@ func stored[T any](tx Tx, value []byte) T {
 
 // put replaces what get returned, and writes only if they differ. It reports false if the record is too large.
 func (x index) put(old, e entry) bool {
+	e.signed = e.Run.Signed()
 	key, value := keyRun+e.Run.key(), []byte{byte(e.Standing)}
 	if !e.Standing.Finished() {
 		value = wire.Append(nil, wire.Newest, e)
@@ -97,6 +121,9 @@ func (x index) put(old, e entry) bool {
 	}
 	if len(value) > MaxRecord {
 		return false
+	}
+	if e.signed && e.Standing.Finished() && e.Standing != old.Standing {
+		x.tx.Put(keyLastWord+e.Run.key(), wire.Append(nil, wire.Newest, lastWord{e.Standing, e.warrants.Standing}))
 	}
 	if e.Standing == Unknown || bytes.Equal(value, x.tx.Get(key)) {
 		return true

@@ -11,6 +11,7 @@ import (
 // A relay has missed whatever hosts stored while it was down, and its disk may be old or empty. So in each life it pulls, in the
 // background: every run from every site, since founders at any may count on it.
 // It takes views, fences and ends, which are facts. It takes no promise, acceptance or copy, so a pull never makes it a voter.
+// It takes none of those facts without its warrant. A page that its sender has not signed, as none of protocol 2 is, makes that no source, and no elder met.
 //
 // One that runs can miss an end too, and nobody tells it again. So relays compare sums of their ends, and pull anew if those differ.
 
@@ -20,14 +21,16 @@ const (
 	// pullAgain is how long a page is waited for: a round trip of the Earth. Lanes that are coming up lose a few, so it doubles
 	// only after quickTries. After pullTries, it is another relay's turn.
 	pullAgain, quickTries, pullTries = 400 * time.Millisecond, 4, 8
-	// A page has so many runs, and so many bytes of records, or else one record. Pages go before all data, so they are small.
-	pageRuns, pageBytes = 512, 8 << 10
+	// A page has so many finished runs at most, and so many bytes, or else one run. Pages go before all data, so they are small.
+	pageRuns, pageBytes = 512, 16 << 10
 	// compareEvery is how often a relay sends that sum to a sibling, and to a relay of another site. Each has its turn.
 	compareEvery = 3 * time.Second
 	// introductions is how long a relay that has just started takes to hear of the others.
 	introductions = 2 * time.Second
 	// pullPatience is how long a site that seems to be in reach may give no page, before the relay stops waiting for it. It goes on asking.
 	pullPatience = 4 * time.Second
+	// unsignedAgain is how often a relay that signs nothing is pulled from, while more sources are needed: it may have been upgraded.
+	unsignedAgain = 10 * time.Second
 )
 
 // Address names a relay.
@@ -52,6 +55,12 @@ type Pull struct {
 	CaughtUp bool       // its sender has had all that its own site knows
 	Pulled   mesh.SiteSet
 	Copies   []uint64 `since:"3" most:"64"` // its sender's, of each of the records
+
+	Warrants     []Warrants   `since:"3" most:"64"`  // likewise
+	Endings      []Warrant    `since:"3" most:"512"` // of each of the finished
+	Certificates Certificates `since:"3" most:"64"`
+	// A page's sender signs all the rest with its own.
+	Certificate, Signature []byte `since:"3"`
 }
 
 // Finished is all that is left of a run.
@@ -81,6 +90,7 @@ type catching struct {
 	done     bool
 	vacant   bool    // it has no other relay
 	sources  []uint8 // that it has had everything from
+	unsigned []uint8 // those of them that may not have sent it
 	ends     uint64  // of the last of those
 	turn     int
 	advanced time.Time // when it was first asked, or last gave a page
@@ -115,8 +125,10 @@ func (d *Desk) HasPulled(site mesh.Site) bool {
 // sources returns some of the relays that this life has had everything from.
 func (d *Desk) sources() (relays []Address) {
 	for site, c := range d.catching {
-		for _, id := range c.sources[:min(len(c.sources), mostNamedSources-len(relays))] {
-			relays = append(relays, Address{mesh.Site(site), id})
+		for _, id := range c.sources {
+			if len(relays) < mostNamedSources && !slices.Contains(c.unsigned, id) {
+				relays = append(relays, Address{mesh.Site(site), id})
+			}
 		}
 	}
 	return relays
@@ -124,8 +136,10 @@ func (d *Desk) sources() (relays []Address) {
 
 // untried returns the relays of a site that are in reach, and have yet to be pulled from.
 func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
+	c := d.catching[site]
 	return slices.DeleteFunc(slices.Clone(peers.InReach(now, site)), func(id uint8) bool {
-		return d.address() == Address{site, id} || slices.Contains(d.catching[site].sources, id)
+		again := slices.Contains(c.unsigned, id) && ((c.tries > 0 && c.request.To.Relay == id) || now.Sub(c.advanced) >= unsignedAgain)
+		return d.address() == Address{site, id} || (slices.Contains(c.sources, id) && !again)
 	})
 }
 
@@ -204,6 +218,7 @@ func (d *Desk) TakePull(p Pull, peers Peers) {
 		life := d.self.Life
 		d.add(&chore{run: func(_ *Acceptor, x index) { page = pageOf(x, p) }, done: func(now time.Time) {
 			page.CaughtUp = caughtUp && life == d.self.Life
+			page.Sign(d.examiner.notary)
 			peers.Send(now, page)
 		}})
 		return
@@ -215,18 +230,25 @@ func (d *Desk) TakePull(p Pull, peers Peers) {
 	if c.tries == 0 || c.merging || p.Life != d.self.Life || p.From != c.request.To || p.After != c.request.After {
 		return
 	}
-	if p.After == (RunID{}) {
-		c.first = Pull{CaughtUp: p.CaughtUp, Pulled: p.Pulled, Ends: p.Ends}
+	if len(p.Signature) > 0 && !p.genuine(d.examiner.notary) {
+		return
 	}
-	var merged []entry
-	c.merging = d.add(&chore{run: func(a *Acceptor, x index) { merged = a.merge(x, p) }, done: func(now time.Time) {
-		for _, e := range merged {
-			if _, known := d.recall(e.Run); known {
-				d.remember(e.Run, e.summary())
+	if p.After == (RunID{}) {
+		c.first = Pull{CaughtUp: p.CaughtUp, Pulled: p.Pulled, Ends: p.Ends, Signature: p.Signature}
+	}
+	if len(p.Signature) == 0 {
+		c.first.Signature, p.Copies = nil, nil
+	}
+	var merged []mergedRun
+	var whole bool
+	c.merging = d.add(&chore{run: func(a *Acceptor, x index) { merged, whole = a.merge(x, p) }, done: func(now time.Time) {
+		for _, m := range merged {
+			if _, known := d.recall(m.run); known {
+				d.remember(m.run, m.summary)
 			}
 		}
 		c.merging = false
-		if len(merged) == len(p.Finished)+len(p.Records) && p.Life == d.self.Life {
+		if whole && p.Life == d.self.Life {
 			d.turnPage(now, p, peers)
 		}
 	}})
@@ -242,7 +264,12 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 		peers.Send(now, c.request)
 		return
 	}
-	c.sources, c.tries, c.ends = append(c.sources, p.From.Relay), 0, c.first.Ends
+	isSender, signed := func(id uint8) bool { return id == p.From.Relay }, len(c.first.Signature) > 0
+	c.sources, c.tries, c.ends = append(slices.DeleteFunc(c.sources, isSender), p.From.Relay), 0, c.first.Ends
+	c.unsigned = slices.DeleteFunc(c.unsigned, isSender)
+	if !signed {
+		c.unsigned = append(c.unsigned, p.From.Relay)
+	}
 	c.done = c.done || c.first.CaughtUp || len(c.sources) >= mostSources
 	var gained mesh.SiteSet
 	if site == d.self.Site {
@@ -258,7 +285,7 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 			}
 		}})
 	}
-	if slices.Contains(d.unmet, p.From) {
+	if signed && slices.Contains(d.unmet, p.From) {
 		d.add(&chore{vital: true, run: func(a *Acceptor, x index) {
 			if a.self.Life == p.Life {
 				x.meet(p.From)
@@ -271,53 +298,74 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 // pageOf answers a request.
 func pageOf(x index, request Pull) Pull {
 	p := Pull{From: request.To, To: request.From, Life: request.Life, After: request.After, IsPage: true, Pulled: x.pulled(), Ends: x.ends()}
-	records, runs, last := page{room: pageBytes}, 0, request.After
+	runs, last := page{room: pageBytes}, request.After
 	for key, value := range x.tx.Scan(keyRun, request.After.key()) {
 		e := x.decode(runOf(key), value)
-		r := e.Record
-		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
-		full := runs == pageRuns || (runs > 0 && len(value) > records.room)
-		if full || (!r.Standing.Finished() && !records.add(r)) {
+		if e.Standing == Unknown {
+			continue
+		}
+		e.Promised, e.Accepted, e.Successor = Ballot{}, Ballot{}, View{}
+		if !runs.add(x, e) {
 			p.Last = last
 			break
 		}
-		if r.Standing.Finished() {
-			p.Finished = append(p.Finished, Finished{r.Run, r.Elastic, r.Standing == Ended})
-		} else {
+		if !e.Standing.Finished() {
 			p.Copies = append(p.Copies, e.copy)
 		}
-		runs, last = runs+1, r.Run
+		last = e.Run
 	}
-	p.Records = records.records
+	p.Records, p.Warrants, p.Finished, p.Endings, p.Certificates = runs.records, runs.warrants, runs.finished, runs.endings, runs.certificates
 	return p
 }
 
-// merge takes in a page, and returns its runs as they then are: none, if there is no room for them.
-func (a *Acceptor) merge(x index, p Pull) (merged []entry) {
-	if len(a.unsaved) >= maxUnsaved/2 { // the rest is for claims
-		return nil
+// entries returns a page's runs, the unfinished first.
+func (p *Pull) entries() (all []entry) {
+	for i, r := range p.Records {
+		all = append(all, entry{Record: r, warrants: warrantsAt(p.Warrants, i)})
 	}
-	theirs := slices.Clone(p.Records)
-	for _, f := range p.Finished {
-		theirs = append(theirs, Record{Run: f.Run, Elastic: f.Elastic, Standing: Closed})
+	for i, f := range p.Finished {
+		e := entry{Record: Record{Run: f.Run, Elastic: f.Elastic, Standing: Closed}}
 		if f.Ended {
-			theirs[len(theirs)-1].Standing = Ended
+			e.Standing = Ended
 		}
+		if i < len(p.Endings) {
+			e.warrants.Standing = p.Endings[i]
+		}
+		all = append(all, e)
+	}
+	return all
+}
+
+type mergedRun struct {
+	run RunID
+	summary
+}
+
+// merge takes in a page, and returns its runs as they then are. It stops short if there is no room for them, or at news that has no warrant.
+func (a *Acceptor) merge(x index, p Pull) (merged []mergedRun, whole bool) {
+	theirs := p.entries()
+	if len(a.unsaved) >= maxUnsaved/2 { // the rest is for claims
+		return nil, len(theirs) == 0
 	}
 	for i, other := range theirs {
-		e := x.get(other.Run)
-		if i < len(p.Copies) {
+		old := x.get(other.Run)
+		if !other.Run.Signed() {
+			other.warrants = Warrants{}
+		}
+		if (old.lacks(other.View) || other.Standing > old.Standing) && !a.examiner.believes(&other.Record, other.warrants, p.Certificates) {
+			return merged, false
+		}
+		e := old
+		if i < min(len(p.Copies), len(p.Records)) {
 			e.copied = mesh.Merge(e.copied, p.Copies[i:i+1], mostCopied)
 		}
-		r := e.Record
-		if r.Standing == Unknown {
-			r.Name, r.Elastic = other.Name, other.Elastic
+		if !other.Standing.Finished() || e.Standing == Unknown {
+			e.advance(other.Record, other.warrants.View)
 		}
-		r.advance(other.View)
-		r.learn(other.Gone)
-		r.Standing = max(r.Standing, other.Standing)
-		e, _ = a.keep(x, e, r)
-		merged = append(merged, e)
+		e.learn(other.Gone)
+		e.raise(other.Standing, other.warrants.Standing)
+		e, _ = a.keep(x, old, e, p.Certificates)
+		merged = append(merged, mergedRun{e.Run, x.summary(e)})
 	}
-	return merged
+	return merged, true
 }

@@ -38,6 +38,9 @@ const (
 // Valid implements wire.Limited.
 func (v Verb) Valid() bool { return v >= Check && v <= End }
 
+// standing returns the one that Fence, Close or End asks for.
+func (v Verb) standing() Standing { return Fenced + Standing(v-Fence) }
+
 // Ticket is what an answer repeats of its question.
 type Ticket struct {
 	Name          uint64 // the hash of the job's
@@ -61,6 +64,15 @@ type Question struct {
 	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
 	Wills     WillRange `since:"3"` // for Read: those that it wants from the archive
 	Note      Note      `since:"3"` // for Check: what the relay is to add to its own
+
+	// Client.Frame sets these.
+	Warrants    Warrants `since:"3"`
+	Certificate []byte   `since:"3"`
+}
+
+// record returns what the question says of its run.
+func (q *Question) record() Record {
+	return Record{Run: q.Run, Name: q.Name, Elastic: q.Elastic, View: q.View}
 }
 
 // IsFor reports whether a relay is asked.
@@ -115,6 +127,10 @@ type Answer struct {
 	Unread bool        `since:"3"` // see ErrUnread
 	Wills  []mesh.Will `since:"3" most:"256"`
 	Note   Note        `since:"3"` // if the question had one
+
+	Warrant      Warrant      `since:"3"`           // of Standing
+	Warrants     []Warrants   `since:"3" most:"64"` // of each of the records
+	Certificates Certificates `since:"3" most:"64"`
 }
 
 // These are the tags on Answer.Records, Answer.Sources and Answer.Copied.
@@ -128,13 +144,13 @@ func (a *Answer) Record() (r Record, ok bool) {
 	return a.Records[0], true
 }
 
-// Frame encodes the question. It returns nil if that is too large.
+// Frame encodes the question with no signature, as a host of protocol 2 does. It returns nil if that is too large.
 func (q Question) Frame(h wire.Header) *wire.Frame {
 	h.Kind = wire.KindQuestion
 	return wire.Sealed(h, q)
 }
 
-// Frame encodes the answer, given the header that wire.Frame.Back returned for its question.
+// Frame encodes the answer with no tag, given the header that wire.Frame.Back returned for its question.
 func (a Answer) Frame(back wire.Header) *wire.Frame {
 	back.Kind = wire.KindAnswer
 	return wire.Sealed(back, a)

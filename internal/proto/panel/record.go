@@ -160,17 +160,38 @@ func (r *Record) delegates() (all []Process) {
 	return all
 }
 
-// advance takes in a view, unless the record has a later one.
-func (r *Record) advance(v View) {
-	if r.Standing != Unknown && !v.Stamp().After(r.View.Stamp()) {
+// standing returns the least of a run that has the view.
+func (v View) standing() Standing {
+	if v.Number > 0 {
+		return Open
+	}
+	return Claimed
+}
+
+// lacks reports whether a view would be news.
+func (r *Record) lacks(v View) bool {
+	return r.Standing == Unknown || (!r.Standing.Finished() && v.Stamp().After(r.View.Stamp()))
+}
+
+// advance takes in another record's view, unless the entry has a later one.
+func (e *entry) advance(other Record, w Warrant) {
+	v := other.View
+	if !e.lacks(v) {
 		return
 	}
-	if v.Number > r.View.Number {
-		r.Promised, r.Accepted, r.Successor = Ballot{}, Ballot{}, View{}
+	if e.Standing == Unknown || len(w) > 0 { // a warrant is for these too
+		e.Name, e.Elastic = other.Name, other.Elastic
 	}
-	r.View, r.Standing = v, max(r.Standing, Claimed)
-	if v.Number > 0 {
-		r.Standing = max(r.Standing, Open)
+	if v.Number > e.View.Number {
+		e.Promised, e.Accepted, e.Successor = Ballot{}, Ballot{}, View{}
+	}
+	e.View, e.warrants.View, e.Standing = v, w, max(e.Standing, v.standing())
+}
+
+// raise takes in a fence or an end, unless the entry stands as high.
+func (e *entry) raise(s Standing, w Warrant) {
+	if s >= Fenced && s > e.Standing {
+		e.Standing, e.warrants.Standing = s, w
 	}
 }
 

@@ -18,13 +18,22 @@ const sealBytes = 4
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Sealed returns a frame whose body is one block, or nil if that is too large.
-func Sealed[T any](h Header, v T) *Frame { return With(h, appendSealed(nil, Newest, v)) }
+func Sealed[T any](h Header, v T) *Frame { return With(h, Block(v)) }
+
+// Block returns v as one.
+func Block[T any](v T) []byte { return appendSealed(nil, Newest, v) }
 
 // Unseal decodes the body of such a frame. The result does not refer to the frame.
 func Unseal[T any](f *Frame) (T, error) {
+	v, r := UnsealFirst[T](f)
+	return v, r.Err()
+}
+
+// UnsealFirst decodes the block that a body starts with. The reader has any error, and what follows.
+func UnsealFirst[T any](f *Frame) (T, Reader) {
 	r := NewReader(f.Body())
 	v, _ := readSealed[T](&r)
-	return v, r.Err()
+	return v, r
 }
 
 // appendSealed appends v as a block.

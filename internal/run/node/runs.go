@@ -12,6 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/sys/contact"
+	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/runstore"
 )
 
@@ -35,7 +36,8 @@ func (r *Relay) newRuns() runs {
 		r.log.Error("the relay begins again with no runs, and catches up from the others", "file", s.path, "error", err)
 	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	s.desk = panel.NewDesk(panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random), s.waiting.Raise)
+	notary := pki.Hosts{Credentials: r.node.Credentials, SiteName: func(s mesh.Site) string { return r.cluster.Load().SiteName(s) }}
+	s.desk = panel.NewDesk(panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random), notary, s.waiting.Raise)
 	return s
 }
 

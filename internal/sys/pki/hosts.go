@@ -11,7 +11,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// Hosts is a host's Credentials as keyring.Credentials. They must have a certificate.
+// Hosts is a host's Credentials as keyring.Credentials, or a relay's as a keyring.Notary. They must have a certificate.
 type Hosts struct {
 	*Credentials
 	SiteName func(mesh.Site) string
@@ -45,6 +45,39 @@ func (c *Credentials) holder(claimed Identity, der []byte) (keyring.Signer, erro
 	if id != claimed {
 		return nil, fmt.Errorf("its hello has the certificate of %s", id)
 	}
+	return c.holderOf(cert)
+}
+
+// CheckRelay implements keyring.Notary.
+func (h Hosts) CheckRelay(site mesh.Site, id uint8, certificate []byte) (keyring.Signer, error) {
+	return h.issuedTo(certificate, func(its Identity) bool { return its == Identity{Relay, h.SiteName(site), int(id)} })
+}
+
+// CheckAnyHost implements keyring.Notary.
+func (h Hosts) CheckAnyHost(certificate []byte) (keyring.Signer, error) {
+	return h.issuedTo(certificate, func(its Identity) bool { return its.Role == Host })
+}
+
+// issuedTo returns the holder of a certificate that the authority has given to a wanted node, at whatever time.
+func (c *Credentials) issuedTo(der []byte, wanted func(Identity) bool) (keyring.Signer, error) {
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	if err := cert.CheckSignatureFrom(c.authority); err != nil {
+		return nil, err
+	}
+	id, err := IdentityOf(cert)
+	if err != nil {
+		return nil, err
+	}
+	if !wanted(id) {
+		return nil, fmt.Errorf("it has the certificate of %s", id)
+	}
+	return c.holderOf(cert)
+}
+
+func (c *Credentials) holderOf(cert *x509.Certificate) (keyring.Signer, error) {
 	key, ok := cert.PublicKey.(ed25519.PublicKey)
 	if !ok {
 		return nil, errors.New("its certificate is not of an Ed25519 key")

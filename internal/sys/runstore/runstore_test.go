@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -103,7 +104,7 @@ var empty, whole = func() (empty, whole []panel.Answer) {
 var sampleWill = mesh.Will{Seal: 1, Next: 9, Commits: 3, Since: 4, ClosedAt: 5, Site: 6, Cause: 7, Kept: 8}
 
 func wills(a *panel.Acceptor, more ...mesh.Will) (all []mesh.Will) {
-	desk := panel.NewDesk(a, func() {})
+	desk := panel.NewDesk(a, badge.OfRelay(0, 0, 0), func() {})
 	desk.KeepWills(more, func(saved []mesh.Will) { all = saved })
 	batch := desk.Take(time.Now())
 	batch.Run()

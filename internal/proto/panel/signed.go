@@ -1,0 +1,232 @@
+package panel
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/keyring"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Questions, answers and pages pass through other relays, so each shows who wrote it.
+//
+//	question  its sealed block | {asking} | the host's signature
+//	answer    its sealed block | {answering} | tag
+//
+// A step hears every relay of its site, so answers have a tag, which costs far less to check than a signature. Its key is from the two processes' shares.
+// A relay tags only its answer to a question that this very process has signed, and the answer repeats the Ticket.
+// So all that a relay on the way can do is lose, delay or repeat what was truly said, as any network may.
+
+const tagSize = 16
+
+// ErrUnsigned is for a message from a node of protocol 2, where that will not do.
+var ErrUnsigned = errors.New("it is not signed")
+
+// asking follows a question.
+type asking struct {
+	Incarnation uint64
+	Share       keyring.Share
+	Met         mesh.HostSet // the site's relays whose cards it has
+}
+
+// answering follows an answer.
+type answering struct {
+	Incarnation uint64 // the asker's: every process of its host gets a copy
+	Card        []card `most:"1"` // if the asker may lack it
+}
+
+// card is the share of a relay's process, as its key has vouched for it.
+type card struct {
+	Share                  keyring.Share
+	Certificate, Signature []byte
+}
+
+func cardText(s keyring.Share) []byte { return append([]byte("braid relay\x00"), s[:]...) }
+
+func questionText(to mesh.Site, body []byte) []byte {
+	return slices.Concat([]byte("braid question\x00"), []byte{byte(to)}, body)
+}
+
+// Client is one process of a host, as it asks relays and takes their answers. It is not safe for concurrent use.
+type Client struct {
+	examiner
+	private     keyring.Private
+	incarnation uint64
+	relays      [mesh.MaxSites]map[uint8]acquaintance
+}
+
+// acquaintance is what a Client has from a relay's card.
+type acquaintance struct {
+	holder keyring.Signer
+	key    []byte
+}
+
+func (a acquaintance) tagged(text, tag []byte) bool {
+	return a.key != nil && hmac.Equal(tag, keyring.Tag(a.key, text)[:tagSize]) && !a.holder.Revoked()
+}
+
+// NewClient returns one that has met no relay.
+func NewClient(n keyring.Notary, incarnation uint64) *Client {
+	return &Client{examiner: examiner{notary: n}, private: keyring.DrawPrivate(n), incarnation: incarnation}
+}
+
+// Frame signs and encodes a question, for the site at which the route ends. It returns nil if that is too large.
+func (c *Client) Frame(q Question, h wire.Header) *wire.Frame {
+	to, self := h.Route[len(h.Route)-1], asking{Incarnation: c.incarnation, Share: c.private.Share()}
+	for id := range c.relays[to] {
+		self.Met.Add(uint16(id))
+	}
+	certificate, sign := c.notary.Certificate()
+	q.warrant(certificate, sign)
+	body := wire.Append(wire.Block(q), wire.Newest, self)
+	h.Kind = wire.KindQuestion
+	return wire.With(h, append(body, sign(questionText(to, body))...))
+}
+
+// Open decodes an answer. The error is ErrUnsigned or keyring.ErrForged if it is whole, but its
+// voter is not known to have given it to this process, or it has a fact with no warrant.
+func (c *Client) Open(f *wire.Frame) (Answer, error) {
+	a, r := wire.UnsealFirst[Answer](f)
+	r.Require(a.Voter.Life != 0 && a.Voter.Site == f.Source().Site && a.Voter.Site < mesh.MaxSites)
+	if r.Err() == nil && r.Len() == 0 {
+		return Answer{Voter: a.Voter}, ErrUnsigned
+	}
+	from := wire.Read[answering](&r)
+	text, tag := f.Body()[:len(f.Body())-r.Len()], r.Rest()
+	if err := r.Err(); err != nil {
+		return Answer{}, err
+	}
+	if from.Incarnation != c.incarnation || !c.tagged(a.Voter.Address(), from.Card, text, tag) || !c.believesAll(&a) {
+		return Answer{}, keyring.ErrForged
+	}
+	return a, nil
+}
+
+// tagged takes in a relay's card if the tag needs it. If it has none that fits, the next question asks for one.
+func (c *Client) tagged(by Address, cards []card, text, tag []byte) bool {
+	if c.relays[by.Site][by.Relay].tagged(text, tag) {
+		return true
+	}
+	delete(c.relays[by.Site], by.Relay)
+	for _, its := range cards {
+		c.meet(by, its)
+	}
+	return c.relays[by.Site][by.Relay].tagged(text, tag)
+}
+
+func (c *Client) meet(relay Address, its card) {
+	holder, err := c.notary.CheckRelay(relay.Site, relay.Relay, its.Certificate)
+	if err != nil || !holder.Signed(cardText(its.Share), its.Signature) || holder.Revoked() {
+		return
+	}
+	key, err := c.private.AnswerKey(its.Share, relay.Site, relay.Relay, c.incarnation)
+	if err != nil {
+		return
+	}
+	if c.relays[relay.Site] == nil {
+		c.relays[relay.Site] = map[uint8]acquaintance{}
+	}
+	c.relays[relay.Site][relay.Relay] = acquaintance{holder, key}
+}
+
+func (c *Client) believesAll(a *Answer) bool {
+	for i := range a.Records {
+		if !c.believes(&a.Records[i], warrantsAt(a.Warrants, i), a.Certificates) {
+			return false
+		}
+	}
+	return c.believesStanding(a.Run, a.Standing, a.Warrant, a.Certificates)
+}
+
+// Asked is a question that has yet to be checked.
+type Asked struct {
+	Question
+	from            asking
+	text, signature []byte
+	back            wire.Header
+}
+
+// ReadQuestion decodes one that has reached its site. The result does not refer to the frame.
+func ReadQuestion(f *wire.Frame) (Asked, error) {
+	q, r := wire.UnsealFirst[Question](f)
+	asked := Asked{Question: q, back: f.Back()}
+	asked.back.Kind = wire.KindAnswer
+	if r.Err() == nil && r.Len() > 0 {
+		asked.from = wire.Read[asking](&r)
+		asked.text = questionText(f.Dest().Site, f.Body()[:len(f.Body())-r.Len()])
+		asked.signature = slices.Clone(r.Rest())
+	}
+	return asked, r.Err()
+}
+
+// Admit checks a question before Ask, and returns what encodes its answers. That gives nil for one that is too large.
+//
+// A host of protocol 2 signs nothing, and any relay can pass for one. So such a question changes nothing of a signed run, and its answer has no tag.
+func (d *Desk) Admit(q Asked) (encode func(Answer) *wire.Frame, err error) {
+	switch {
+	case q.text != nil:
+		return d.admitSigned(q)
+	case q.Note != Note{} || len(q.Warrants.View)+len(q.Warrants.Standing) > 0 || (q.Run.Signed() && q.Verb >= Claim):
+		return nil, ErrUnsigned
+	}
+	return func(a Answer) *wire.Frame {
+		a.Warrant, a.Warrants, a.Certificates = nil, nil, nil
+		return a.Frame(q.back)
+	}, nil
+}
+
+func (d *Desk) admitSigned(q Asked) (encode func(Answer) *wire.Frame, err error) {
+	if holder := d.examiner.holder(q.Certificate); holder == nil || holder.Revoked() || !holder.Signed(q.text, q.signature) {
+		return nil, keyring.ErrForged
+	}
+	process := caller{q.from.Incarnation, q.from.Share}
+	key, met := d.keys[process]
+	if !met {
+		key, err = d.private.AnswerKey(q.from.Share, d.self.Site, d.self.Relay, q.from.Incarnation)
+		if err != nil {
+			return nil, err
+		}
+		d.keys.put(process, key)
+	}
+	self, back := answering{Incarnation: q.from.Incarnation}, q.back
+	if !met || !q.from.Met.Has(uint16(d.self.Relay)) {
+		certificate, sign := d.examiner.notary.Certificate()
+		self.Card = []card{{d.private.Share(), certificate, sign(cardText(d.private.Share()))}}
+	}
+	return func(a Answer) *wire.Frame {
+		body := wire.Append(wire.Block(a), wire.Newest, self)
+		f := wire.With(back, append(body, keyring.Tag(key, body)[:tagSize]...))
+		if f == nil { // the card goes alone, and the host asks again
+			f = wire.With(back, wire.Append(wire.Block(Answer{Ticket: a.Ticket, Voter: a.Voter}), wire.Newest, self))
+		}
+		return f
+	}, nil
+}
+
+// caller is a process that has asked a Desk.
+type caller struct {
+	incarnation uint64
+	share       keyring.Share
+}
+
+func (p Pull) text() []byte {
+	p.Signature = nil
+	sum := sha256.Sum256(wire.Append(nil, signedIn, p))
+	return append([]byte("braid page\x00"), sum[:]...)
+}
+
+// Sign makes a page its sender's.
+func (p *Pull) Sign(n keyring.Notary) {
+	certificate, sign := n.Certificate()
+	p.Certificate = certificate
+	p.Signature = sign(p.text())
+}
+
+// genuine reports whether a page is signed by the relay that it is from.
+func (p *Pull) genuine(n keyring.Notary) bool {
+	holder, err := n.CheckRelay(p.From.Site, p.From.Relay, p.Certificate)
+	return err == nil && !holder.Revoked() && holder.Signed(p.text(), p.Signature)
+}

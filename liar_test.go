@@ -1,0 +1,248 @@
+package braid
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/badge"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// lie is one way for a relay's key to speak for others.
+type lie int
+
+const (
+	answersForOthers lie = iota // that they know of no run, with no tag or with its own
+	asksForHosts                // that others close a run, or store a view that hides it
+	altersQuestions             // so that others truly answer what was not asked
+	replays                     // old questions, and old answers under new tickets
+	makesUpFacts                // in its own answers: that a run has ended, or has a view that hides it
+	spoilsPages                 // likewise, in the pages that others pull
+	lies
+)
+
+func (l lie) String() string {
+	return [...]string{"answers for others", "asks for hosts", "alters questions", "replays", "makes up facts", "spoils pages"}[l]
+}
+
+// liar has one relay's key, and sees every question to its site. The stage's lock guards it.
+type liar struct {
+	*stagedRelay
+	*rand.Rand
+	tells   []lie
+	own     *panel.Client // signs with the relay's key
+	victims []panel.Record
+	asked   []panel.Asked
+	heard   []*wire.Frame
+}
+
+// corrupt makes a relay lie from now on, to founders and about every run that they find.
+func (s *stage) corrupt(site mesh.Site, id int, seed uint64, tells ...lie) {
+	s.eachRelay(site, []int{id}, func(r *stagedRelay) {
+		s.liar = &liar{stagedRelay: r, Rand: rand.New(rand.NewPCG(seed, 65)), tells: tells, own: panel.NewClient(badge.OfRelay(site, r.Relay, 0), 1)}
+		s.forge = s.liar.forge
+	})
+}
+
+func (l *liar) does(what lie) bool { return slices.Contains(l.tells, what) }
+
+// hidden returns a run's record as one that founders would leave alone.
+func (l *liar) hidden(r panel.Record) panel.Record {
+	if l.IntN(2) == 0 {
+		return panel.Record{Run: r.Run, Standing: panel.Closed + panel.Standing(l.IntN(2))}
+	}
+	r.View.Number, r.View.Firsts, r.Standing = r.View.Number+1, []mesh.Host{{ID: 9}}, panel.Open
+	return r
+}
+
+// forge takes each answer before its voter signs it.
+func (l *liar) forge(q panel.Question, a *panel.Answer) {
+	if q.Verb != panel.Look && q.Verb != panel.Claim && q.Verb != panel.Fence {
+		return
+	}
+	for _, r := range a.Records {
+		if !slices.ContainsFunc(l.victims, func(v panel.Record) bool { return v.Run == r.Run }) {
+			l.victims = append(l.victims, r)
+		}
+	}
+	if a.Voter.Address() != l.Address || !l.does(makesUpFacts) {
+		return
+	}
+	for i, r := range a.Records {
+		a.Records[i] = l.hidden(r)
+	}
+	if q.Verb == panel.Fence {
+		a.Standing = panel.Ended
+	}
+}
+
+// meddle takes a question before any other relay does.
+func (l *liar) meddle(f *wire.Frame, q panel.Asked, reply func(by uint8, answer *wire.Frame)) {
+	founding := q.Verb == panel.Look || q.Verb == panel.Claim
+	if founding {
+		disk := l.disk
+		found := panel.NewAcceptor(l.Site, l.Relay, &disk, l.Rand).Answer(panel.Question{Ticket: panel.Ticket{Name: q.Name, Run: q.Run, Verb: panel.Look}, View: q.View})
+		l.forge(q.Question, &found)
+	}
+	l.asked = append(l.asked, q)
+	for _, other := range slices.Concat(l.stage.relays...) {
+		if !other.hears(l.Site) {
+			continue
+		}
+		send := func(answer *wire.Frame) { reply(other.Relay, answer) }
+		if founding && l.does(asksForHosts) {
+			l.askForHosts(other)
+		}
+		if founding && l.does(spoilsPages) && other != l.stagedRelay { // so that it pulls again
+			l.Send(time.Now(), panel.Pull{From: l.Address, To: other.Address, Ends: l.Uint64()})
+		}
+		if other.Site != l.Site {
+			continue
+		}
+		if founding && l.does(answersForOthers) {
+			send(l.answerFor(other, f, q))
+		}
+		if founding && l.does(altersQuestions) {
+			altered := q.Question
+			altered.After = panel.RunID(slices.Repeat([]byte{0xff}, len(altered.After)))
+			l.put(other, l.read(reworded(f, altered)), send)
+		}
+		if l.does(replays) {
+			l.put(other, l.asked[l.IntN(len(l.asked))], send)
+			l.replayAnswer(q, send)
+		}
+	}
+}
+
+// reworded returns a frame with another first block, and the same signature or tag.
+func reworded[T any](f *wire.Frame, v T) *wire.Frame {
+	_, rest := wire.UnsealFirst[T](f)
+	return &wire.Frame{B: slices.Concat(f.B[:len(f.B)-len(f.Body())], wire.Block(v), rest.Rest())}
+}
+
+func (l *liar) read(f *wire.Frame) panel.Asked {
+	q, err := panel.ReadQuestion(f)
+	if err != nil {
+		l.stage.Errorf("the liar's question does not decode: %v", err)
+	}
+	return q
+}
+
+// put hands a relay a question.
+func (l *liar) put(to *stagedRelay, q panel.Asked, send func(*wire.Frame)) {
+	if encode, err := to.desk.Admit(q); err == nil {
+		to.desk.Ask(time.Now(), q.Question, func(_ time.Time, a panel.Answer) {
+			l.heard = append(l.heard, encode(a))
+			send(encode(a))
+		})
+	}
+}
+
+func (l *liar) replayAnswer(q panel.Asked, send func(*wire.Frame)) {
+	if len(l.heard) > 0 {
+		old := l.heard[l.IntN(len(l.heard))]
+		a, _ := wire.UnsealFirst[panel.Answer](old)
+		a.Ticket = q.Ticket
+		send(reworded(old, a).Clone())
+	}
+}
+
+func (l *liar) answerFor(other *stagedRelay, f *wire.Frame, q panel.Asked) *wire.Frame {
+	a := panel.Answer{Ticket: q.Ticket, Voter: panel.Voter{Site: other.Site, Relay: other.Relay, Copy: 1, Life: 1}, Pulled: mesh.Below(len(l.stage.hosts))}
+	if encode, err := l.desk.Admit(q); err == nil && l.IntN(2) == 0 {
+		return encode(a)
+	}
+	return a.Frame(f.Back())
+}
+
+func (l *liar) askForHosts(other *stagedRelay) {
+	for _, victim := range l.victims {
+		r := l.hidden(victim)
+		q := panel.Question{Ticket: panel.Ticket{Name: victim.Name, Run: r.Run, Verb: panel.Store}, View: r.View}
+		if r.Standing.Finished() {
+			q.Verb = panel.Close
+		}
+		h := wire.Header{Route: []mesh.Site{other.Site}}
+		for _, f := range []*wire.Frame{q.Frame(h), l.own.Frame(q, h)} {
+			l.put(other, l.read(f), func(*wire.Frame) {})
+		}
+	}
+}
+
+// spoil takes each page, and changes those that the liar sends or passes on.
+func (l *liar) spoil(p *panel.Pull) {
+	if !p.IsPage || !l.does(spoilsPages) || (p.From != l.Address && (p.To.Site != l.Site || l.IntN(4) > 0)) {
+		return
+	}
+	p.Records, p.Finished, p.Signature = nil, nil, nil
+	for _, victim := range l.victims {
+		if r := l.hidden(victim); r.Standing.Finished() {
+			p.Finished = append(p.Finished, panel.Finished{Run: r.Run})
+		} else {
+			p.Records = append(p.Records, r)
+		}
+	}
+	if l.IntN(2) == 0 {
+		p.Sign(badge.OfRelay(l.Site, l.Relay, 0))
+	}
+}
+
+// judgeDisks fails if a lie has reached one. The runs that the liar knows of must not have been closed by their own hosts.
+func (s *stage) judgeDisks() {
+	for site := range s.relays {
+		s.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) {
+			for _, victim := range s.liar.victims {
+				disk := r.disk
+				a := panel.NewAcceptor(r.Site, r.Relay, &disk, s.liar.Rand).Answer(panel.Question{Ticket: panel.Ticket{Run: victim.Run, Verb: panel.Read}})
+				if stored, _ := a.Record(); a.Standing == panel.Closed || slices.Contains(stored.View.Firsts, mesh.Host{ID: 9}) {
+					s.Errorf("relay %v has stored what no host said: %v, %+v", r.Address, a.Standing, stored.View)
+				}
+			}
+		})
+	}
+}
+
+// launchFor kills the launch after a time.
+func (s *stage) launchFor(d time.Duration, cfg JobConfig) {
+	var pupils []*pupil
+	for site := range mesh.Site(len(cfg.Hosts)) {
+		pupils = append(pupils, s.train(site, 0, cfg))
+	}
+	time.Sleep(d)
+	killAll(pupils)
+}
+
+// A frozen run is launched again while one relay lies. The launch may wait, as for a silent relay, until the lies stop.
+func TestDrawnLiesOfOneRelayHideNoRun(t *testing.T) {
+	for seed := *firstFork; seed < *firstFork+*forkSeeds/2; seed++ {
+		r := rand.New(rand.NewPCG(seed, 11))
+		tells := []lie{lie(seed % uint64(lies))}
+		for r.IntN(3) == 0 {
+			tells = append(tells, lie(r.IntN(int(lies))))
+		}
+		t.Run(fmt.Sprint(seed, tells), func(t *testing.T) {
+			t.Parallel()
+			perform(t, 1+r.IntN(3), 1, func(s *stage) {
+				s.setRelays(4/len(s.hosts) + r.IntN(2))
+				s.letRelaysMeet()
+				cfg := elasticAt("abc"[:1+r.IntN(len(s.hosts))], r.IntN(2))
+				old := s.trainAll(cfg)
+				s.corrupt(mesh.Site(r.IntN(len(cfg.Hosts))), r.IntN(len(s.relays[0])), seed, tells...)
+				s.goOn(old...)
+				plug := s.unplugAll(old...)
+				s.launchFor(10*time.Second, cfg)
+				s.judgeDisks()
+				plug()
+				time.Sleep(8 * time.Second)
+				killAll(old)
+				s.eachRelay(0, nil, func(*stagedRelay) { s.liar.tells = nil })
+				s.trainAll(cfg)
+			})
+		})
+	}
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// lie is one way for a relay's key to speak for others.
+// lie is one way to hide a run with a relay's key.
 type lie int
 
 const (
@@ -23,28 +23,32 @@ const (
 	replays                     // old questions, and old answers under new tickets
 	makesUpFacts                // in its own answers: that a run has ended, or has a view that hides it
 	spoilsPages                 // likewise, in the pages that others pull
+	denies                      // in its own answers: that it has a run, or has been fenced
+	buries                      // it denies, and says in its answers and pages that a run's processes have ended
 	lies
 )
 
 func (l lie) String() string {
-	return [...]string{"answers for others", "asks for hosts", "alters questions", "replays", "makes up facts", "spoils pages"}[l]
+	return [...]string{"answers for others", "asks for hosts", "alters questions", "replays", "makes up facts", "spoils pages", "denies", "buries"}[l]
 }
 
 // liar has one relay's key, and sees every question to its site. The stage's lock guards it.
 type liar struct {
 	*stagedRelay
 	*rand.Rand
-	tells   []lie
-	own     *panel.Client // signs with the relay's key
-	victims []panel.Record
-	asked   []panel.Asked
-	heard   []*wire.Frame
+	tells    []lie
+	own      *panel.Client // signs with the relay's key
+	victims  []panel.Record
+	asked    []panel.Asked
+	heard    []*wire.Frame
+	lastOpen map[panel.RunID]panel.Answer
 }
 
 // corrupt makes a relay lie from now on, to founders and about every run that they find.
 func (s *stage) corrupt(site mesh.Site, id int, seed uint64, tells ...lie) {
 	s.eachRelay(site, []int{id}, func(r *stagedRelay) {
-		s.liar = &liar{stagedRelay: r, Rand: rand.New(rand.NewPCG(seed, 65)), tells: tells, own: panel.NewClient(badge.OfRelay(site, r.Relay, 0), 1)}
+		s.liar = &liar{stagedRelay: r, Rand: rand.New(rand.NewPCG(seed, 65)), tells: tells, lastOpen: map[panel.RunID]panel.Answer{},
+			own: panel.NewClient(badge.OfRelay(site, r.Relay, 0), 1)}
 		s.forge = s.liar.forge
 	})
 }
@@ -62,6 +66,10 @@ func (l *liar) hidden(r panel.Record) panel.Record {
 
 // forge takes each answer before its voter signs it.
 func (l *liar) forge(q panel.Question, a *panel.Answer) {
+	own := a.Voter.Address() == l.Address
+	if own && (l.does(denies) || l.does(buries)) {
+		defer l.deny(a)
+	}
 	if q.Verb != panel.Look && q.Verb != panel.Claim && q.Verb != panel.Fence {
 		return
 	}
@@ -70,7 +78,10 @@ func (l *liar) forge(q panel.Question, a *panel.Answer) {
 			l.victims = append(l.victims, r)
 		}
 	}
-	if a.Voter.Address() != l.Address || !l.does(makesUpFacts) {
+	if own && l.does(buries) {
+		bury(a.Records)
+	}
+	if !own || !l.does(makesUpFacts) {
 		return
 	}
 	for i, r := range a.Records {
@@ -78,6 +89,28 @@ func (l *liar) forge(q panel.Question, a *panel.Answer) {
 	}
 	if q.Verb == panel.Fence {
 		a.Standing = panel.Ended
+	}
+}
+
+// deny answers as it last did while a run was open, and shows founders none.
+func (l *liar) deny(a *panel.Answer) {
+	switch last, known := l.lastOpen[a.Run]; {
+	case a.Verb == panel.Look || a.Verb == panel.Claim:
+		a.Records = nil
+	case a.Verb != panel.Check:
+	case a.Standing == panel.Open:
+		l.lastOpen[a.Run] = *a
+	case known:
+		a.Standing, a.Voter, a.Stamp, a.Note = panel.Open, last.Voter, last.Stamp, panel.Note{}
+	}
+}
+
+func bury(records []panel.Record) {
+	for i, r := range records {
+		records[i].Gone = nil
+		for _, seat := range r.View.Seats {
+			records[i].Gone = append(records[i].Gone, seat.Delegate)
+		}
 	}
 }
 
@@ -98,7 +131,7 @@ func (l *liar) meddle(f *wire.Frame, q panel.Asked, reply func(by uint8, answer 
 		if founding && l.does(asksForHosts) {
 			l.askForHosts(other)
 		}
-		if founding && l.does(spoilsPages) && other != l.stagedRelay { // so that it pulls again
+		if founding && (l.does(spoilsPages) || l.does(buries)) && other != l.stagedRelay { // so that it pulls again
 			l.Send(time.Now(), panel.Pull{From: l.Address, To: other.Address, Ends: l.Uint64()})
 		}
 		if other.Site != l.Site {
@@ -176,6 +209,10 @@ func (l *liar) askForHosts(other *stagedRelay) {
 
 // spoil takes each page, and changes those that the liar sends or passes on.
 func (l *liar) spoil(p *panel.Pull) {
+	if p.IsPage && p.From == l.Address && l.does(buries) {
+		bury(p.Records)
+		p.Sign(badge.OfRelay(l.Site, l.Relay, 0))
+	}
 	if !p.IsPage || !l.does(spoilsPages) || (p.From != l.Address && (p.To.Site != l.Site || l.IntN(4) > 0)) {
 		return
 	}
@@ -217,32 +254,62 @@ func (s *stage) launchFor(d time.Duration, cfg JobConfig) {
 	killAll(pupils)
 }
 
-// A frozen run is launched again while one relay lies. The launch may wait, as for a silent relay, until the lies stop.
+// A frozen run is launched again while one relay lies, and others are away. It then wakes, and hears the liar and those others.
+// The launch may wait until the lies stop. Only a run on one site, or in a cluster of three relays, is spared a relay that denies: see journal/limits.md.
 func TestDrawnLiesOfOneRelayHideNoRun(t *testing.T) {
-	for seed := *firstFork; seed < *firstFork+*forkSeeds/2; seed++ {
+	count := *forkSeeds / 2
+	if testing.Short() {
+		count = uint64(lies)
+	}
+	for seed := *firstFork; seed < *firstFork+count; seed++ {
 		r := rand.New(rand.NewPCG(seed, 11))
 		tells := []lie{lie(seed % uint64(lies))}
 		for r.IntN(3) == 0 {
 			tells = append(tells, lie(r.IntN(int(lies))))
 		}
+		listed := 1 + r.IntN(3)
+		if slices.Max(tells) >= denies {
+			listed = max(listed, 2)
+		}
 		t.Run(fmt.Sprint(seed, tells), func(t *testing.T) {
 			t.Parallel()
-			perform(t, 1+r.IntN(3), 1, func(s *stage) {
-				s.setRelays(4/len(s.hosts) + r.IntN(2))
+			perform(t, max(listed, 1+r.IntN(3)), 1, func(s *stage) {
+				s.setRelays((3+len(s.hosts))/len(s.hosts) + r.IntN(3))
 				s.letRelaysMeet()
-				cfg := elasticAt("abc"[:1+r.IntN(len(s.hosts))], r.IntN(2))
-				old := s.trainAll(cfg)
-				s.corrupt(mesh.Site(r.IntN(len(cfg.Hosts))), r.IntN(len(s.relays[0])), seed, tells...)
-				s.goOn(old...)
-				plug := s.unplugAll(old...)
-				s.launchFor(10*time.Second, cfg)
-				s.judgeDisks()
-				plug()
-				time.Sleep(8 * time.Second)
-				killAll(old)
-				s.eachRelay(0, nil, func(*stagedRelay) { s.liar.tells = nil })
-				s.trainAll(cfg)
+				(&launcher{stage: s, Rand: r, minSites: r.IntN(2), listed: listed}).playLies(tells)
 			})
 		})
 	}
+}
+
+func (l *launcher) playLies(tells []lie) {
+	cfg, liar := l.job(l.listed), l.relays[l.IntN(l.listed)][l.IntN(len(l.relays[0]))].Address
+	old := l.trainAll(cfg)
+	l.corrupt(liar.Site, int(liar.Relay), l.Uint64(), tells...)
+	l.goOn(old...)
+	plug := l.unplugAll(old...)
+	var away, others []panel.Address
+	for _, own := range l.relays[:l.listed] {
+		left := own[l.IntN(len(own))].Address
+		if left != liar && l.IntN(len(own)) > 0 {
+			away = append(away, left)
+		} else if left.Site == liar.Site {
+			left = liar
+		}
+		for _, r := range own {
+			if r.Address != left {
+				others = append(others, r.Address)
+			}
+		}
+	}
+	l.sendAway(away)
+	l.launchFor(10*time.Second, cfg)
+	l.judgeDisks()
+	l.sendAway(others)
+	plug()
+	time.Sleep(8 * time.Second)
+	killAll(old)
+	l.sendAway(nil)
+	l.eachRelay(0, nil, func(*stagedRelay) { l.liar.tells = nil })
+	l.trainAll(cfg)
 }

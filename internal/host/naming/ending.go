@@ -27,6 +27,8 @@ type ending struct {
 	holds      map[relay]hold
 	done       bool
 	fenced     bool // and not because others had ended it
+
+	testimony []testimony
 }
 
 // hold is a life in which a relay is known to have had the fence: when each question was asked, after one number and up to another.
@@ -54,6 +56,7 @@ func (e *ending) take(a *panel.Answer) {
 	}
 	e.record.Gone = mesh.Merge(e.record.Gone, r.Gone, len(e.record.Gone)+len(r.Gone))
 	from := relayOf(a.Voter)
+	e.noteTestimony(from, a.Witnessed)
 	if h := e.holds[from]; h.life == a.Voter.Life && (h.saved || a.Unsaved) {
 		e.holds[from] = hold{h.life, h.after, max(h.upTo, a.Number), h.saved}
 	} else if !a.CatchingUp {
@@ -135,7 +138,7 @@ const toEnd = "an earlier run of this name is ended; start them, mend their disk
 // lack returns what is still needed to stop one view.
 func (e *ending) lack(v panel.View) (wait Wait) {
 	staying := slices.DeleteFunc(slices.Clone(v.Seats), func(s panel.Seat) bool { return slices.Contains(e.record.Gone, s.Delegate) })
-	quit := len(staying) < len(v.Seats)
+	quit := len(staying) < len(v.Seats) && e.corroborated(v)
 	wait = e.cfg.lackOfFile(v).or(awaitRelays(toEnd, e.cfg.lackOfLatest(v, e.record.Elastic, e.heard)))
 	for _, p := range v.Panels {
 		wait = wait.or(awaitRelays(toEnd, e.lackOfPanel(p, len(staying) == 0)))

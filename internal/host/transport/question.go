@@ -14,7 +14,9 @@ import (
 )
 
 // SetRelaysOfSites takes every site's relays from the cluster file, and keeps the lists. Jobs need them.
-func (t *Transport) SetRelaysOfSites(relays [][]uint8) { t.relaysOfSites = relays }
+func (t *Transport) SetRelaysOfSites(relays [][]uint8) {
+	t.relaysOfSites, t.relaysHash = relays, panel.EditionOf(0, relays).Relays
+}
 
 // RelaysOf returns a site's. The caller must not modify the list.
 func (t *Transport) RelaysOf(site mesh.Site) []uint8 {
@@ -34,12 +36,24 @@ func (t *Transport) RelaysUp(site mesh.Site) []uint8 {
 
 // Revisions returns that of this host's cluster file, and the newest that any site reports.
 func (t *Transport) Revisions() (own, newest uint32) {
-	return t.Access.Revision, max(t.Access.Table.Revision(), t.newestFile.Revision)
+	return t.Access.Revision, max(t.Access.Table.Revision(), t.newestAnswered())
+}
+
+func (t *Transport) newestAnswered() (revision uint32) {
+	for _, file := range t.newerFiles {
+		revision = max(revision, file.Revision)
+	}
+	return revision
 }
 
 // RelaysOutdated reports whether a relay has answered with a newer cluster file than this host's, which lists other relays.
 func (t *Transport) RelaysOutdated() bool {
-	return t.newestFile.Revision > t.Access.Revision && t.newestFile != panel.EditionOf(t.newestFile.Revision, t.relaysOfSites)
+	for _, file := range t.newerFiles {
+		if file.Revision > t.Access.Revision && file.Relays != t.relaysHash {
+			return true
+		}
+	}
+	return false
 }
 
 // RelaysRevision returns the newest revision of the cluster file that is known to list the same relays as this host's.
@@ -47,7 +61,7 @@ func (t *Transport) RelaysRevision() uint32 {
 	if t.RelaysOutdated() {
 		return t.Access.Revision
 	}
-	return max(t.Access.Revision, t.newestFile.Revision)
+	return max(t.Access.Revision, t.newestAnswered())
 }
 
 // Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
@@ -105,8 +119,8 @@ func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
 }
 
 func (t *Transport) useAnswer(now time.Time, answer panel.Answer) {
-	if answer.Edition.Revision > t.newestFile.Revision {
-		t.newestFile = answer.Edition
+	if by := answer.Voter.Address(); answer.Edition.Revision > max(t.Access.Revision, t.newerFiles[by].Revision) {
+		t.newerFiles[by] = answer.Edition
 	}
 	if t.OnAnswer != nil {
 		t.OnAnswer(now, answer)

@@ -173,10 +173,11 @@ type Transport struct {
 	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	relaysHash    uint64 // as in a panel.Edition
 	client        *panel.Client
 	referrals     referrals
-	newestFile    panel.Edition      // that any relay has answered with
-	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
+	newerFiles    map[panel.Address]panel.Edition // that relays have answered with; one that lies can hide no other's
+	unanswered    [mesh.MaxSites]int              // about how many relays have yet to answer the last question
 
 	cfg         Config
 	incarnation uint64
@@ -225,6 +226,7 @@ func New(cfg Config, now time.Time) *Transport {
 		deadline:    now,
 	}
 	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
+	t.newerFiles = map[panel.Address]panel.Edition{}
 	t.client = panel.NewClient(cfg.Credentials, t.incarnation)
 	t.referrals = referrals{awaited: map[panel.Address]time.Time{}, referrers: map[uint64]mesh.Host{}}
 	t.SetHosts(cfg.Hosts)

@@ -106,7 +106,7 @@ func (a *Acceptor) hostEnded(x index, p Process) {
 
 // keep replaces an entry, given the certificates of any new warrants, and returns it as it then is.
 func (a *Acceptor) keep(x index, old, e entry, cs Certificates) (kept entry, fits bool) {
-	e.learn(a.gone)
+	e.witness(a.gone)
 	switch {
 	case e.Standing == Unknown || e.Standing.Finished():
 		e = entry{Record: Record{Run: e.Run, Elastic: e.Elastic, Standing: e.Standing}, warrants: Warrants{Standing: e.warrants.Standing}}
@@ -142,6 +142,9 @@ func (a *Acceptor) answer(x index, q Question) Answer {
 	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && (x.onDisk(q.Run) || errors.Is(a.fault, ErrUnread)) {
 		answer.Voter.Copy = 0
 	}
+	if q.Verb == Fence {
+		answer.Witnessed = e.witnessed
+	}
 	p := page{room: MaxRecord - answerRoom}
 	p.fits(x, 0, e.warrants.Standing)
 	switch {
@@ -170,7 +173,7 @@ func (e *entry) apply(q Question) Refusal {
 	default:
 		e.advance(q.record(), q.Warrants.View)
 	}
-	e.learn(q.Gone)
+	e.witness(q.Gone)
 	switch {
 	case q.Verb == Store && e.View.Stamp().After(q.View.Stamp()):
 		return Superseded

@@ -36,8 +36,9 @@ type entry struct {
 	Record `wire:"message"`
 	copied []uint64 `since:"3"` // see Answer.Copied
 
-	warrants Warrants `since:"3"`
-	signed   bool     `since:"3"` // only on disk: a relay that keeps warrants wrote it
+	witnessed []Process `since:"3"` // see Answer.Witnessed
+	warrants  Warrants  `since:"3"`
+	signed    bool      `since:"3"` // only on disk: a relay that keeps warrants wrote it
 }
 
 // lastWord is how a signed run finished.
@@ -153,7 +154,7 @@ func (x index) pointers(e entry) []string {
 	}
 	keys := []string{nameKey(e.Name) + e.Run.key()}
 	for _, p := range e.delegates() {
-		if p.Host.Site == x.site && !slices.Contains(e.Gone, p) {
+		if p.Host.Site == x.site && (!slices.Contains(e.Gone, p) || (e.Run.Signed() && !slices.Contains(e.witnessed, p))) {
 			keys = append(keys, delegateKey(p)+e.Run.key())
 		}
 	}

@@ -127,6 +127,8 @@ type Answer struct {
 	Unread bool        `since:"3"` // see ErrUnread
 	Wills  []mesh.Will `since:"3" most:"256"`
 	Note   Note        `since:"3"` // if the question had one
+	// Witnessed, with Fence, has those of Record.Gone that the relay has seen end, or been told of by a host, and not only by another relay.
+	Witnessed []Process `since:"3" most:"64"`
 
 	Warrant      Warrant      `since:"3"`           // of Standing
 	Warrants     []Warrants   `since:"3" most:"64"` // of each of the records

@@ -15,7 +15,7 @@ func samples() (Question, Answer, Pull) {
 	w := Warrants{Warrant{7}, Warrant{8}}
 	return Question{ticket, []uint8{0, 2}, true, r.View, r.Promised, r.Successor, r.Gone, Stamp{1, 2, 3}, run(2), true, WillRange{1, 2, 3}, Note{1, 2, true, [16]byte{4}}, w, []byte{9}},
 		Answer{ticket, Voter{1, 2, 3, 4}, Superseded, Open, Stamp{1, 1, 0}, []Record{r}, true, false, true, false, 6, 9, []Address{{1, 2}}, Edition{3, 4},
-			[]Address{{0, 1}}, []uint64{5}, true, []mesh.Will{{Seal: 6}}, Note{1, 3, true, [16]byte{5}}, w.Standing, []Warrants{w}, Certificates{{9}}},
+			[]Address{{0, 1}}, []uint64{5}, true, []mesh.Will{{Seal: 6}}, Note{1, 3, true, [16]byte{5}}, r.Gone, w.Standing, []Warrants{w}, Certificates{{9}}},
 		Pull{Address{1, 2}, Address{0, 3}, 4, run(1), 7, true, run(5), []Finished{{run(2), true, false}}, []Record{r}, true, 6, []uint64{5},
 			[]Warrants{w}, []Warrant{w.Standing}, Certificates{{9}}, []byte{10}, []byte{11}}
 }

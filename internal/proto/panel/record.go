@@ -197,5 +197,16 @@ func (e *entry) raise(s Standing, w Warrant) {
 
 // learn takes in the ends of processes, and keeps those of its delegates.
 func (r *Record) learn(gone []Process) {
-	r.Gone = slices.DeleteFunc(r.delegates(), func(p Process) bool { return !slices.Contains(r.Gone, p) && !slices.Contains(gone, p) })
+	r.Gone = among(r.delegates(), r.Gone, gone)
+}
+
+// witness is learn for ends that are known at first hand.
+func (e *entry) witness(gone []Process) {
+	e.learn(gone)
+	e.witnessed = among(e.Gone, e.witnessed, gone)
+}
+
+// among returns those of some processes that are in either list.
+func among(all, a, b []Process) []Process {
+	return slices.DeleteFunc(slices.Clone(all), func(p Process) bool { return !slices.Contains(a, p) && !slices.Contains(b, p) })
 }

@@ -279,6 +279,11 @@ func (r *stagedRelay) serve(q panel.Asked, reply func(by uint8, answer *wire.Fra
 		if s.forge != nil {
 			s.forge(q.Question, &answer)
 		}
-		reply(r.Relay, encode(answer))
+		f := encode(answer)
+		if s.alter != nil {
+			s.alter(&answer)
+			f = reworded(f, answer).Clone()
+		}
+		reply(r.Relay, f)
 	})
 }

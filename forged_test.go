@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -44,12 +43,11 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 
 // Every answer reaches a host through one of its site's relays, which can put any relay's name to its own.
 func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
-	known.Issue(t, "relay-hides-a-run", "there are two runs")
 	perform(t, 1, 1, func(s *stage) {
 		s.setRelays(4)
 		cfg := elasticAt("a", 0)
 		plug := s.trainAll(cfg)[0].unplug()
-		s.eachRelay(0, nil, func(*stagedRelay) { s.forge = func(_ panel.Question, a *panel.Answer) { a.Records = nil } })
+		s.eachRelay(0, nil, func(*stagedRelay) { s.alter = func(a *panel.Answer) { a.Records = nil } })
 		s.tryLaunch(cfg)
 		plug()
 		time.Sleep(time.Minute)

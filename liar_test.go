@@ -313,3 +313,40 @@ func (l *launcher) playLies(tells []lie) {
 	l.eachRelay(0, nil, func(*stagedRelay) { l.liar.tells = nil })
 	l.trainAll(cfg)
 }
+
+// The kind goes with a view's warrant to other relays, and later founders go by it.
+func TestAFenceHasTheKindOfItsRunAndNotOfItsFounders(t *testing.T) {
+	for minSites := range 2 {
+		perform(t, 2, 1, func(s *stage) {
+			s.unplugAll(s.trainAll(elasticAt("ab", minSites))...)
+			s.eachRelay(0, nil, func(*stagedRelay) {
+				s.forge = func(q panel.Question, _ *panel.Answer) {
+					if q.Verb == panel.Fence && q.Elastic != (minSites > 0) {
+						s.Errorf("a run with MinSites %d is fenced as the other kind", minSites)
+					}
+				}
+			})
+			s.launchFor(time.Minute, elasticAt("ab", 1-minSites))
+		})
+	}
+}
+
+func TestARelayCannotHideThatOthersHaveANewerClusterFile(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		s.setRelays(4)
+		s.publish(2)
+		s.letRelaysMeet()
+		s.eachRelay(0, []int{0}, func(r *stagedRelay) {
+			s.forge = func(_ panel.Question, a *panel.Answer) {
+				if a.Voter.Address() == r.Address {
+					a.Edition = panel.EditionOf(3, s.relayIDs()[:1])
+				}
+			}
+		})
+		p := s.bootWithOldFile(0, 0, 1).train(elasticAt("a", 0), 0)
+		time.Sleep(time.Minute)
+		if p.joined() != nil {
+			s.Error("a host whose file lacks a site's relays has founded a run")
+		}
+	})
+}

@@ -39,7 +39,8 @@ type stage struct {
 	lives     uint64           // that they have begun
 	restarted []panel.Address
 	strict    bool                                // see refuseUnlisted
-	forge     func(panel.Question, *panel.Answer) // if set, it may change each answer
+	forge     func(panel.Question, *panel.Answer) // if set, it may change each answer, which its voter then signs
+	alter     func(*panel.Answer)                 // likewise, on its way
 	liar      *liar
 	annals
 }

@@ -15,6 +15,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | Each relay that is added is a bad disk | [Any number may be added](bugs/added-relays-fork-a-run.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
+| A relay can speak for the others | [It speaks for itself alone](bugs/relay-hides-a-run.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
 | Under PyTorch: no reentrant checkpoints, and no `wait_all` in a pass | [Both work](bugs/rules-for-pytorch-scripts.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
@@ -52,8 +53,12 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
-- **A relay that denies what it has stored can give a run two histories.** A job on one site hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died: the job must go on.
-  In run 2 they are cut off, founders have fenced them all, and it lies. So it is with a panel of three, of which one is silent and one denies an acceptance. No signature can show that nothing was signed. [Wider forms](bugs/relay-hides-a-run.md) are a known issue.
+- **A relay that denies what it has stored can give a run two histories, where a job must go on by its word alone.** No signature can show that nothing was signed. In each case run 1 has only crashes, whose machines never return, so a wait would not end, and a refusal would lose a job whose state is whole.
+  Nothing that is written helps, since the liar's is the only disk that both sides reach. The last two cases have had no independent reader. [Larger panels](bugs/relay-denies-its-vote.md) are a known issue.
+  - *A job on one site* hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died. In run 2 they are cut off, founders have fenced them all, and it lies.
+  - *Of a panel of three,* one is silent, and one says that it has accepted nothing. In run 1 the first has died. In run 2 both accepted a successor, and the second lies.
+  - *In a cluster of three relays,* founders hear two say that the name has no run. In run 1 the third has died. In run 2 it is cut off, it and the liar granted a claim, and the other never heard of that.
+  - *Most first hosts have restarted,* and every voter of their sites says that it has no note of a commit. In run 1 there was none. In run 2 a first host heard only the liar, as a site with one live relay does, and committed on its word.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 These follow from [keeping views and names at the relays](names.md).

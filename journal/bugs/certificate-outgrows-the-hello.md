@@ -6,7 +6,7 @@
 
 **Cause.** A certificate names every earlier ban on its node, and a hello took certificates of up to 4,096 bytes.
 
-**Fix.** A hello takes 32 KiB, and `cert issue` refuses past 800 bans, so whatever is issued fits. Naming only the newest bans was rejected: nodes keep every list that they have seen, and lists that fork in a restore have no order.
+**Fix.** A hello takes 32 KiB, and `cert issue` refuses past 400 bans, so whatever is issued fits, and [three fit a frame](relay-hides-a-run.md). Naming only the newest bans was rejected: nodes keep every list that they have seen, and lists that fork in a restore have no order.
 
 **Cost.** None.
 

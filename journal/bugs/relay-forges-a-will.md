@@ -23,7 +23,7 @@ A view is signed either as chosen, or as proposed in one ballot after one view. 
 **Not taken.** Signing with certificates' keys. A view outlives its signer's certificate, so an expired or revoked one would have to be believed, or else a run could never be ended. Each will would grow by 500 bytes in every row.
 And a relay could take the signature off, and pass the record off as an older release's.
 
-**Left.** A relay can still [lie about itself, and to founders](relay-hides-a-run.md). Whoever has had a host of the run, and has a relay too, can forge until the run ends.
+**Left.** A relay can still [lie about itself](relay-denies-its-vote.md). Whoever has had a host of the run, and has a relay too, can forge until the run ends.
 
 **Test.** `commit/forged_test.go`, where `TestRandomFaultsAmidForgeries` draws forgeries amid other faults, and `TestNoHostEntersAViewThatARelayHasForged`.
 On real processes, a relay that was patched to forge a will split a step of the last release's hosts, and not of these.

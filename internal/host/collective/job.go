@@ -188,7 +188,10 @@ type cluster struct {
 func (c cluster) SiteName(site mesh.Site) string { return c.names[site] }
 
 func (j *Job) ask(to mesh.Site, q panel.Question) {
-	q.Name, q.Elastic = j.id, j.cfg.MinSites > 0
+	q.Name = j.id
+	if q.Verb != panel.Fence { // that is of an earlier run, which may be of the other kind
+		q.Elastic = j.cfg.MinSites > 0
+	}
 	j.engine.transport.Ask(j.now, to, q)
 }
 

@@ -116,7 +116,7 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 // fence only reads the record at first, if it has none: a relay that was fenced with no view would hide the run from later founders.
 func (e *ending) fence(sites mesh.SiteSet) {
 	if r := &e.record; e.known() {
-		e.ask(sites, panel.Fence, r.Run, panel.Question{View: r.View, Gone: []panel.Process{e.cfg.Self}})
+		e.ask(sites, panel.Fence, r.Run, panel.Question{Elastic: r.Elastic, View: r.View, Gone: []panel.Process{e.cfg.Self}})
 	} else {
 		e.ask(sites, panel.Read, r.Run, panel.Question{})
 	}

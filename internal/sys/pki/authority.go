@@ -23,8 +23,8 @@ const (
 	authorityLifetime = 20 * DefaultLifetime
 	// backdate lets a node whose clock is behind accept a new certificate.
 	backdate = time.Hour
-	// mostBans is how many a certificate can name and still fit a host's hello.
-	mostBans = 800
+	// mostBans is how many a certificate can name while three still fit a frame, beside a run's record.
+	mostBans = 400
 )
 
 // Authority signs certificates and revocations. Goroutines may share it.

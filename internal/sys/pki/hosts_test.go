@@ -84,7 +84,7 @@ func FuzzHostsCertificate(f *testing.F) {
 func TestEveryCertificateThatIsIssuedFitsAHello(t *testing.T) {
 	c, key := newTestCluster(), must(NewKey())
 	near, reader := c.node(t, tokyoHost), keyring.New(asHost(c.node(t, Identity{Host, "oslo", 0})), oslo, 1)
-	list := must(c.Revoke(c.revoked, nil, time.Now(), slices.Repeat([]Identity{tokyoHost}, 800)...))
+	list := must(c.Revoke(c.revoked, nil, time.Now(), slices.Repeat([]Identity{tokyoHost}, 400)...))
 	if err := near.SetCertificate(must(c.IssueAfter(list, tokyoHost, key, time.Now(), DefaultLifetime)), key); err != nil {
 		t.Fatal(err)
 	}

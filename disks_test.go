@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -270,7 +271,11 @@ func (r *stagedRelay) serve(q panel.Asked, reply func(by uint8, answer *wire.Fra
 	if !q.IsFor(r.Relay) {
 		return
 	}
-	encode, err := r.desk.Admit(q)
+	encode, err := r.desk.Admit(&q)
+	if errors.Is(err, panel.ErrStranger) {
+		reply(r.Relay, r.desk.Plea(&q))
+		return
+	}
 	if err != nil {
 		s.Errorf("relay %v refused a host's question: %v", r.Address, err)
 		return

@@ -168,7 +168,7 @@ func (l *liar) read(f *wire.Frame) panel.Asked {
 
 // put hands a relay a question.
 func (l *liar) put(to *stagedRelay, q panel.Asked, send func(*wire.Frame)) {
-	if encode, err := to.desk.Admit(q); err == nil {
+	if encode, err := to.desk.Admit(&q); err == nil {
 		to.desk.Ask(time.Now(), q.Question, func(_ time.Time, a panel.Answer) {
 			l.heard = append(l.heard, encode(a))
 			send(encode(a))
@@ -187,7 +187,7 @@ func (l *liar) replayAnswer(q panel.Asked, send func(*wire.Frame)) {
 
 func (l *liar) answerFor(other *stagedRelay, f *wire.Frame, q panel.Asked) *wire.Frame {
 	a := panel.Answer{Ticket: q.Ticket, Voter: panel.Voter{Site: other.Site, Relay: other.Relay, Copy: 1, Life: 1}, Pulled: mesh.Below(len(l.stage.hosts))}
-	if encode, err := l.desk.Admit(q); err == nil && l.IntN(2) == 0 {
+	if encode, err := l.desk.Admit(&q); err == nil && l.IntN(2) == 0 {
 		return encode(a)
 	}
 	return a.Frame(f.Back())

@@ -26,19 +26,25 @@ func (r *Relay) takeQuestion(now time.Time, f *wire.Frame) error {
 	if !q.IsFor(r.cfg.ID) {
 		return nil
 	}
-	encode, err := r.cfg.Desk.Admit(q)
+	encode, err := r.cfg.Desk.Admit(&q)
+	if errors.Is(err, panel.ErrStranger) {
+		r.answer(now, r.cfg.Desk.Plea(&q))
+		return nil
+	}
 	if err != nil {
 		r.refuse(now, f.Source(), err)
 		return nil
 	}
-	r.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) {
-		delivered := r.stats.Delivered
-		if f := encode(answer); f != nil {
-			r.forward(now, f)
-		}
-		r.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
-	})
+	r.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) { r.answer(now, encode(answer)) })
 	return nil
+}
+
+func (r *Relay) answer(now time.Time, f *wire.Frame) {
+	delivered := r.stats.Delivered
+	if f != nil {
+		r.forward(now, f)
+	}
+	r.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
 }
 
 // refuse counts a question that its host has not signed.

@@ -137,7 +137,7 @@ func (o *overlay) answer(f *wire.Frame) {
 	if from != to && (o.cut.Has(from) || o.cut.Has(to)) {
 		return
 	}
-	encode, err := o.sites[to].desk.Admit(q)
+	encode, err := o.sites[to].desk.Admit(&q)
 	if err != nil {
 		o.t.Fatal(err)
 	}

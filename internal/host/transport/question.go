@@ -93,6 +93,7 @@ func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
 		first, turn = cmp.Or(usual, first), 0
 	}
 	t.unanswered[to] = cmp.Or(len(q.Relays), len(t.Access.Table[to].Relays))
+	t.client.Expect(to, t.RelaysUp(to)...)
 	if f := t.client.Frame(q, wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
 		first.Send(now, f)
 	}

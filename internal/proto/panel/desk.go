@@ -34,9 +34,10 @@ type Desk struct {
 	acceptor *Acceptor // only a running batch uses it
 	wake     func()
 
-	examiner examiner // of questions
-	private  keyring.Private
-	keys     memo[caller, []byte] // of answers
+	examiner     examiner // of questions
+	private      keyring.Private
+	keys         memo[caller, []byte]           // of answers
+	certificates memo[[digestSize]byte, []byte] // of hosts
 
 	waiting                []*chore
 	taken                  time.Time // when the running batch was; zero if there is none

@@ -25,11 +25,15 @@ const tagSize = 16
 // ErrUnsigned is for a message from a node of protocol 2, where that will not do.
 var ErrUnsigned = errors.New("it is not signed")
 
+// ErrStranger is for a question that leaves out a certificate which the relay lacks. See Desk.Plea.
+var ErrStranger = errors.New("its host's certificate is not known")
+
 // asking follows a question.
 type asking struct {
 	Incarnation uint64
 	Share       keyring.Share
-	Met         mesh.HostSet // the site's relays whose cards it has
+	Signer      [digestSize]byte // the digest of its certificate
+	Met         mesh.HostSet     // the site's relays whose cards it has
 }
 
 // answering follows an answer.
@@ -55,10 +59,11 @@ type Client struct {
 	examiner
 	private     keyring.Private
 	incarnation uint64
+	signer      [digestSize]byte // as of its last question
 	relays      [mesh.MaxSites]map[uint8]acquaintance
 }
 
-// acquaintance is what a Client has from a relay's card.
+// acquaintance is what a Client has from a relay's card. The zero value is for one that is yet to be met.
 type acquaintance struct {
 	holder keyring.Signer
 	key    []byte
@@ -73,14 +78,37 @@ func NewClient(n keyring.Notary, incarnation uint64) *Client {
 	return &Client{examiner: examiner{notary: n}, private: keyring.DrawPrivate(n), incarnation: incarnation}
 }
 
+// Expect has questions to a site carry the host's certificate until each of these relays has answered.
+func (c *Client) Expect(site mesh.Site, ids ...uint8) {
+	if c.relays[site] == nil {
+		c.relays[site] = map[uint8]acquaintance{}
+	}
+	for _, id := range ids {
+		if _, listed := c.relays[site][id]; !listed {
+			c.relays[site][id] = acquaintance{}
+		}
+	}
+}
+
 // Frame signs and encodes a question, for the site at which the route ends. It returns nil if that is too large.
 func (c *Client) Frame(q Question, h wire.Header) *wire.Frame {
 	to, self := h.Route[len(h.Route)-1], asking{Incarnation: c.incarnation, Share: c.private.Share()}
-	for id := range c.relays[to] {
-		self.Met.Add(uint16(id))
-	}
 	certificate, sign := c.notary.Certificate()
+	copy(self.Signer[:], digestOf(certificate))
+	if self.Signer != c.signer {
+		c.signer, c.relays = self.Signer, [mesh.MaxSites]map[uint8]acquaintance{}
+	}
+	known := len(c.relays[to]) > 0
+	for id, its := range c.relays[to] {
+		known = known && (its.key != nil || !q.IsFor(id))
+		if its.key != nil {
+			self.Met.Add(uint16(id))
+		}
+	}
 	q.warrant(certificate, sign)
+	if known && q.Verb <= Claim { // these are repeated so often that certificates would fill a slow link
+		q.Certificate = nil
+	}
 	body := wire.Append(wire.Block(q), wire.Newest, self)
 	h.Kind = wire.KindQuestion
 	return wire.With(h, append(body, sign(questionText(to, body))...))
@@ -111,6 +139,7 @@ func (c *Client) tagged(by Address, cards []card, text, tag []byte) bool {
 		return true
 	}
 	delete(c.relays[by.Site], by.Relay)
+	c.Expect(by.Site, by.Relay)
 	for _, its := range cards {
 		c.meet(by, its)
 	}
@@ -125,9 +154,6 @@ func (c *Client) meet(relay Address, its card) {
 	key, err := c.private.AnswerKey(its.Share, relay.Site, relay.Relay, c.incarnation)
 	if err != nil {
 		return
-	}
-	if c.relays[relay.Site] == nil {
-		c.relays[relay.Site] = map[uint8]acquaintance{}
 	}
 	c.relays[relay.Site][relay.Relay] = acquaintance{holder, key}
 }
@@ -162,10 +188,10 @@ func ReadQuestion(f *wire.Frame) (Asked, error) {
 	return asked, r.Err()
 }
 
-// Admit checks a question before Ask, and returns what encodes its answers. That gives nil for one that is too large.
+// Admit checks a question before Ask, gives it its certificate if that was left out, and returns what encodes its answers. That gives nil for one that is too large.
 //
 // A host of protocol 2 signs nothing, and any relay can pass for one. So such a question changes nothing of a signed run, and its answer has no tag.
-func (d *Desk) Admit(q Asked) (encode func(Answer) *wire.Frame, err error) {
+func (d *Desk) Admit(q *Asked) (encode func(Answer) *wire.Frame, err error) {
 	switch {
 	case q.text != nil:
 		return d.admitSigned(q)
@@ -178,10 +204,17 @@ func (d *Desk) Admit(q Asked) (encode func(Answer) *wire.Frame, err error) {
 	}, nil
 }
 
-func (d *Desk) admitSigned(q Asked) (encode func(Answer) *wire.Frame, err error) {
+func (d *Desk) admitSigned(q *Asked) (encode func(Answer) *wire.Frame, err error) {
+	if len(q.Certificate) == 0 {
+		q.Certificate = d.certificates[q.from.Signer]
+	}
+	if len(q.Certificate) == 0 {
+		return nil, ErrStranger
+	}
 	if holder := d.examiner.holder(q.Certificate); holder == nil || holder.Revoked() || !holder.Signed(q.text, q.signature) {
 		return nil, keyring.ErrForged
 	}
+	d.certificates.put(q.from.Signer, q.Certificate)
 	process := caller{q.from.Incarnation, q.from.Share}
 	key, met := d.keys[process]
 	if !met {
@@ -200,10 +233,20 @@ func (d *Desk) admitSigned(q Asked) (encode func(Answer) *wire.Frame, err error)
 		body := wire.Append(wire.Block(a), wire.Newest, self)
 		f := wire.With(back, append(body, keyring.Tag(key, body)[:tagSize]...))
 		if f == nil { // the card goes alone, and the host asks again
-			f = wire.With(back, wire.Append(wire.Block(Answer{Ticket: a.Ticket, Voter: a.Voter}), wire.Newest, self))
+			f = self.untagged(back, a.Voter)
 		}
 		return f
 	}, nil
+}
+
+// Plea returns the answer to a question that Admit has refused with ErrStranger. The host's next one then has its certificate.
+func (d *Desk) Plea(q *Asked) *wire.Frame {
+	return answering{Incarnation: q.from.Incarnation}.untagged(q.back, d.self)
+}
+
+// untagged returns an answer that counts for nothing.
+func (a answering) untagged(back wire.Header, by Voter) *wire.Frame {
+	return wire.With(back, wire.Append(wire.Block(Answer{Ticket: Ticket{Verb: Check}, Voter: by}), wire.Newest, a))
 }
 
 // caller is a process that has asked a Desk.

@@ -25,7 +25,7 @@ func (c *clerk) serve(f *wire.Frame) (*wire.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	encode, err := c.Admit(q)
+	encode, err := c.Admit(&q)
 	if err != nil {
 		return nil, err
 	}

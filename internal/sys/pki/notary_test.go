@@ -28,7 +28,7 @@ func about(verb panel.Verb) panel.Question {
 
 func serve(desk *panel.Desk, question *wire.Frame) (answer *wire.Frame, err error) {
 	q := must(panel.ReadQuestion(question))
-	encode, err := desk.Admit(q)
+	encode, err := desk.Admit(&q)
 	if err != nil {
 		return nil, err
 	}

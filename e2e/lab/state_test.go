@@ -208,7 +208,7 @@ func TestBadDisksAreNamedAndStopNoStep(t *testing.T) {
 
 func TestFinishedJobsCostTheRelaysNothing(t *testing.T) {
 	t.Parallel()
-	const bytesPerJob, spareBytes = 100, 128 << 10
+	const bytesPerJob, spareBytes = 300, 128 << 10
 	l := startPair(t)
 	survivor := l.startTrainer("host/a/0", plan{Job: onHosts(0, 1)})
 	l.startTrainer("host/b/0", plan{Job: onHosts(0, 1), Leaves: true})
@@ -234,7 +234,7 @@ func TestFinishedJobsCostTheRelaysNothing(t *testing.T) {
 			float64(cluster.ProcessUsage(l.node("relay/a/0").PID).PeakRSS)/1e6, l.metric("relay/a/0", "braid_relay_runs_bytes")/1e6)
 	}
 	for _, relay := range l.relays() {
-		eventually(t, relay+" keeps only their ids", func() bool {
+		eventually(t, relay+" keeps only their ids and warrants", func() bool {
 			return l.metric(relay, "braid_relay_runs_bytes") < float64(*shortJobs*bytesPerJob+spareBytes)
 		})
 	}

@@ -2,7 +2,7 @@
 
 **Found by** design.
 
-**Showed.** Each finished run keeps about 60 bytes at every relay. At 1 GiB, some 17 million runs, relays refuse new jobs and say so.
+**Showed.** Each finished run keeps about 250 bytes at every relay. At 1 GiB, some 4 million runs, relays refuse new jobs and say so.
 
 **Cause.** That entry overrides any older record of the run, which a sleeping relay or an old disk may still hold, and stops a process that wakes however late.
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxStored is the size at which a store takes no more claims: some five million finished runs.
+	// MaxStored is the size at which a store takes no more claims: some four million finished runs.
 	MaxStored = 1 << 30
 	// lateEnds is how many ended processes are kept in mind, for views that reach the relay after their delegates have ended.
 	lateEnds = 1024

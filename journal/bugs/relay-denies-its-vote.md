@@ -1,0 +1,12 @@
+# A relay's key can deny that relay's own vote
+
+**Found by** reading what is left once [a relay speaks for itself alone](relay-hides-a-run.md).
+
+**How it showed.** Three of five voters accept a successor. Another proposer hears the other two, and one of the three, which says that it has accepted nothing. Two successors are chosen.
+
+**Cause.** Two bare majorities share one voter. The rules doubt one that has restarted, and a liar shows no restart.
+
+**Open.** For a panel of three this is [beyond any fix](../limits.md#beyond-any-fix). A larger one could always doubt its heaviest voter. EXPERIMENT
+An elastic job on five sites of one relay would then wait for good once two sites had died, and one on three sites of three relays once a site and a relay had. Promise 3 has both go on, and those are ordinary faults, while this takes a stolen key.
+
+**Test.** `TestAVoterThatDeniesItsVoteCannotHaveTwoSuccessorsChosen`, which is expected to fail.

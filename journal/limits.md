@@ -55,7 +55,7 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
-- **A relay that denies what it has stored can give a run two histories, where a job must go on by its word alone.** No signature can show that nothing was signed. In each case run 1 has only crashes, whose machines never return, so a wait would not end, and a refusal would lose a job whose state is whole.
+- **A relay that denies what it has stored can give a run two histories, where a job must go on by its word alone.** No signature can show that nothing was signed. In each case run 1 has only crashes, whose processes never return, so a wait would not end, and a refusal would lose a job whose state is whole.
   Nothing that is written helps, since the liar's is the only disk that both sides reach. The last two cases have had no independent reader. [Larger panels](bugs/relay-denies-its-vote.md) are a known issue.
   - *A job on one site* hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died. In run 2 they are cut off, founders have fenced them all, and it lies.
   - *Of a panel of three,* one is silent, and one says that it has accepted nothing. In run 1 the first has died. In run 2 both accepted a successor, and the second lies.

@@ -6,7 +6,7 @@
 
 **Cause.** Two bare majorities share one voter. The rules doubt one that has restarted, and a liar shows no restart.
 
-**Open.** For a panel of three this is [beyond any fix](../limits.md#beyond-any-fix). A larger one could always doubt its heaviest voter. EXPERIMENT
+**Open.** For a panel of three this is [beyond any fix](../limits.md#beyond-any-fix). A larger one could always doubt its heaviest voter. That has not been built.
 An elastic job on five sites of one relay would then wait for good once two sites had died, and one on three sites of three relays once a site and a relay had. Promise 3 has both go on, and those are ordinary faults, while this takes a stolen key.
 
 **Test.** `TestAVoterThatDeniesItsVoteCannotHaveTwoSuccessorsChosen`, which is expected to fail.

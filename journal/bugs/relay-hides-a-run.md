@@ -22,7 +22,8 @@ Dates have no part in these checks, so no clock or expiry stops a job. A warrant
 
 **Cost.**
 
-- COSTS
+- A step asks one or two questions. Each now takes its host 38 µs in place of 3, and each relay 90 in place of 7; each answer takes the host 5 in place of 2. That adds 0.1 to 0.25 ms to a step, or up to 0.45 ms at a site of 40 relays.
+  A check has 219 bytes in place of 109, and its answer 124 in place of 103. These are from `go test ./internal/sys/pki -bench Check`, on a busy virtual machine.
 - A finished run takes 250 bytes at each relay, not 60, so [the store fills](relays-never-drop-a-run.md) after 4 million. A page holds about 170 of them, not 512.
 - If just one relay saw any process of a run on several sites end, its relaunch needs every relay of two sites, as if none had.
 - Relays must be upgraded before hosts. A host of 0.2.0 cannot change or end a run that newer ones founded. `braid status` names either.

@@ -2,16 +2,21 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // SetRelaysOfSites takes every site's relays from the cluster file, and keeps the lists. Jobs need them.
-func (t *Transport) SetRelaysOfSites(relays [][]uint8) { t.relaysOfSites = relays }
+func (t *Transport) SetRelaysOfSites(relays [][]uint8) {
+	t.relaysOfSites, t.relaysHash = relays, panel.EditionOf(0, relays).Relays
+}
 
 // RelaysOf returns a site's. The caller must not modify the list.
 func (t *Transport) RelaysOf(site mesh.Site) []uint8 {
@@ -31,12 +36,24 @@ func (t *Transport) RelaysUp(site mesh.Site) []uint8 {
 
 // Revisions returns that of this host's cluster file, and the newest that any site reports.
 func (t *Transport) Revisions() (own, newest uint32) {
-	return t.Access.Revision, max(t.Access.Table.Revision(), t.newestFile.Revision)
+	return t.Access.Revision, max(t.Access.Table.Revision(), t.newestAnswered())
+}
+
+func (t *Transport) newestAnswered() (revision uint32) {
+	for _, file := range t.newerFiles {
+		revision = max(revision, file.Revision)
+	}
+	return revision
 }
 
 // RelaysOutdated reports whether a relay has answered with a newer cluster file than this host's, which lists other relays.
 func (t *Transport) RelaysOutdated() bool {
-	return t.newestFile.Revision > t.Access.Revision && t.newestFile != panel.EditionOf(t.newestFile.Revision, t.relaysOfSites)
+	for _, file := range t.newerFiles {
+		if file.Revision > t.Access.Revision && file.Relays != t.relaysHash {
+			return true
+		}
+	}
+	return false
 }
 
 // RelaysRevision returns the newest revision of the cluster file that is known to list the same relays as this host's.
@@ -44,7 +61,7 @@ func (t *Transport) RelaysRevision() uint32 {
 	if t.RelaysOutdated() {
 		return t.Access.Revision
 	}
-	return max(t.Access.Revision, t.newestFile.Revision)
+	return max(t.Access.Revision, t.newestAnswered())
 }
 
 // Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
@@ -76,14 +93,22 @@ func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
 		first, turn = cmp.Or(usual, first), 0
 	}
 	t.unanswered[to] = cmp.Or(len(q.Relays), len(t.Access.Table[to].Relays))
-	if f := q.Frame(wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
+	t.client.Expect(to, t.RelaysUp(to)...)
+	if f := t.client.Frame(q, wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
 		first.Send(now, f)
 	}
 }
 
 func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
-	answer, err := wire.Unseal[panel.Answer](f)
-	if err != nil || answer.Voter.Life == 0 || answer.Voter.Site != f.Source().Site {
+	answer, err := t.client.Open(f)
+	switch {
+	case errors.Is(err, panel.ErrUnsigned):
+		t.Access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
+			Detail: "signs nothing, so newer hosts' jobs take it for silent"})
+		return Used
+	case errors.Is(err, keyring.ErrForged): // so is a late one, from before its relay or this host restarted
+		return Used
+	case err != nil:
 		return Invalid
 	}
 	t.unanswered[answer.Voter.Site]--
@@ -95,8 +120,8 @@ func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
 }
 
 func (t *Transport) useAnswer(now time.Time, answer panel.Answer) {
-	if answer.Edition.Revision > t.newestFile.Revision {
-		t.newestFile = answer.Edition
+	if by := answer.Voter.Address(); answer.Edition.Revision > max(t.Access.Revision, t.newerFiles[by].Revision) {
+		t.newerFiles[by] = answer.Edition
 	}
 	if t.OnAnswer != nil {
 		t.OnAnswer(now, answer)

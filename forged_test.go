@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -21,7 +20,7 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 						stored = q.View
 					case q.Verb == panel.Accept:
 						proposed = q.Successor
-					case q.Verb == panel.Check && q.Number%3 == 0:
+					case q.Verb == panel.Check && q.Number%3 == 0 && q.Note.View == 0:
 						forged := []panel.View{stored, proposed}[q.Number%2]
 						forged.Number = q.Stamp.View + 1
 						a.Records = []panel.Record{{Run: q.Run, View: forged}}
@@ -44,12 +43,11 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 
 // Every answer reaches a host through one of its site's relays, which can put any relay's name to its own.
 func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
-	known.Issue(t, "relay-hides-a-run", "there are two runs")
 	perform(t, 1, 1, func(s *stage) {
 		s.setRelays(4)
 		cfg := elasticAt("a", 0)
 		plug := s.trainAll(cfg)[0].unplug()
-		s.eachRelay(0, nil, func(*stagedRelay) { s.forge = func(_ panel.Question, a *panel.Answer) { a.Records = nil } })
+		s.eachRelay(0, nil, func(*stagedRelay) { s.alter = func(a *panel.Answer) { a.Records = nil } })
 		s.tryLaunch(cfg)
 		plug()
 		time.Sleep(time.Minute)

@@ -23,10 +23,13 @@ type ending struct {
 	record     panel.Record // with the latest stored view
 	successors []panel.View
 	heard      attendance
+	told       attendance         // those that know it to be over
 	saved      map[relay][]uint64 // the copies of those whose fences are on their disks
 	holds      map[relay]hold
 	done       bool
 	fenced     bool // and not because others had ended it
+
+	testimony []testimony
 }
 
 // hold is a life in which a relay is known to have had the fence: when each question was asked, after one number and up to another.
@@ -37,10 +40,13 @@ type hold struct {
 
 func newEnding(cfg *Config, id uint64, known panel.Record) *ending {
 	known.Gone = append(slices.Clip(known.Gone), cfg.Self) // a founder is in no earlier run
-	return &ending{asker: asker{cfg: cfg, id: id}, record: known, heard: attendance{}, saved: map[relay][]uint64{}, holds: map[relay]hold{}}
+	return &ending{asker: asker{cfg: cfg, id: id}, record: known, heard: attendance{}, told: attendance{}, saved: map[relay][]uint64{}, holds: map[relay]hold{}}
 }
 
 func (e *ending) take(a *panel.Answer) {
+	if a.Standing.Finished() {
+		e.told.note(&e.asker, a.Voter)
+	}
 	if a.Verb != panel.Fence || a.Standing < panel.Fenced {
 		return
 	}
@@ -54,6 +60,7 @@ func (e *ending) take(a *panel.Answer) {
 	}
 	e.record.Gone = mesh.Merge(e.record.Gone, r.Gone, len(e.record.Gone)+len(r.Gone))
 	from := relayOf(a.Voter)
+	e.noteTestimony(from, a.Witnessed)
 	if h := e.holds[from]; h.life == a.Voter.Life && (h.saved || a.Unsaved) {
 		e.holds[from] = hold{h.life, h.after, max(h.upTo, a.Number), h.saved}
 	} else if !a.CatchingUp {
@@ -85,13 +92,14 @@ func (e *ending) views() []panel.View {
 // advance returns what it is waiting for, unless the run has ended. Some relay of the founders' sites has named that.
 func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 	if e.done {
-		return Wait{}
+		return e.confirm(now)
 	}
 	r, sites := &e.record, founders
 	var wait Wait
 	for _, v := range e.views() {
 		sites, wait = sites|e.cfg.keepers(v, r.Elastic || e.cfg.Elastic), wait.or(e.lack(v))
 	}
+	wait = wait.or(awaitRelays(toInherit, e.cfg.lackOfMostSites(e.heard.has)))
 	if !e.known() {
 		wait = Wait{Site: e.cfg.site(), For: "an earlier run of this name is being ended"}
 	}
@@ -107,13 +115,13 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 		return wait
 	}
 	e.done, e.fenced = true, !r.Standing.Finished()
-	return Wait{}
+	return e.confirm(now)
 }
 
 // fence only reads the record at first, if it has none: a relay that was fenced with no view would hide the run from later founders.
 func (e *ending) fence(sites mesh.SiteSet) {
 	if r := &e.record; e.known() {
-		e.ask(sites, panel.Fence, r.Run, panel.Question{View: r.View, Gone: []panel.Process{e.cfg.Self}})
+		e.ask(sites, panel.Fence, r.Run, panel.Question{Elastic: r.Elastic, View: r.View, Gone: []panel.Process{e.cfg.Self}})
 	} else {
 		e.ask(sites, panel.Read, r.Run, panel.Question{})
 	}
@@ -135,7 +143,7 @@ const toEnd = "an earlier run of this name is ended; start them, mend their disk
 // lack returns what is still needed to stop one view.
 func (e *ending) lack(v panel.View) (wait Wait) {
 	staying := slices.DeleteFunc(slices.Clone(v.Seats), func(s panel.Seat) bool { return slices.Contains(e.record.Gone, s.Delegate) })
-	quit := len(staying) < len(v.Seats)
+	quit := len(staying) < len(v.Seats) && e.corroborated(v)
 	wait = e.cfg.lackOfFile(v).or(awaitRelays(toEnd, e.cfg.lackOfLatest(v, e.record.Elastic, e.heard)))
 	for _, p := range v.Panels {
 		wait = wait.or(awaitRelays(toEnd, e.lackOfPanel(p, len(staying) == 0)))

@@ -1,0 +1,352 @@
+package braid
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/badge"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// lie is one way to hide a run with a relay's key.
+type lie int
+
+const (
+	answersForOthers lie = iota // that they know of no run, with no tag or with its own
+	asksForHosts                // that others close a run, or store a view that hides it
+	altersQuestions             // so that others truly answer what was not asked
+	replays                     // old questions, and old answers under new tickets
+	makesUpFacts                // in its own answers: that a run has ended, or has a view that hides it
+	spoilsPages                 // likewise, in the pages that others pull
+	denies                      // in its own answers: that it has a run, or has been fenced
+	buries                      // it denies, and says in its answers and pages that a run's processes have ended
+	lies
+)
+
+func (l lie) String() string {
+	return [...]string{"answers for others", "asks for hosts", "alters questions", "replays", "makes up facts", "spoils pages", "denies", "buries"}[l]
+}
+
+// liar has one relay's key, and sees every question to its site. The stage's lock guards it.
+type liar struct {
+	*stagedRelay
+	*rand.Rand
+	tells    []lie
+	own      *panel.Client // signs with the relay's key
+	victims  []panel.Record
+	asked    []panel.Asked
+	heard    []*wire.Frame
+	lastOpen map[panel.RunID]panel.Answer
+}
+
+// corrupt makes a relay lie from now on, to founders and about every run that they find.
+func (s *stage) corrupt(site mesh.Site, id int, seed uint64, tells ...lie) {
+	s.eachRelay(site, []int{id}, func(r *stagedRelay) {
+		s.liar = &liar{stagedRelay: r, Rand: rand.New(rand.NewPCG(seed, 65)), tells: tells, lastOpen: map[panel.RunID]panel.Answer{},
+			own: panel.NewClient(badge.OfRelay(site, r.Relay, 0), 1)}
+		s.forge = s.liar.forge
+	})
+}
+
+func (l *liar) does(what lie) bool { return slices.Contains(l.tells, what) }
+
+// hidden returns a run's record as one that founders would leave alone.
+func (l *liar) hidden(r panel.Record) panel.Record {
+	if l.IntN(2) == 0 {
+		return panel.Record{Run: r.Run, Standing: panel.Closed + panel.Standing(l.IntN(2))}
+	}
+	r.View.Number, r.View.Firsts, r.Standing = r.View.Number+1, []mesh.Host{{ID: 9}}, panel.Open
+	return r
+}
+
+// forge takes each answer before its voter signs it.
+func (l *liar) forge(q panel.Question, a *panel.Answer) {
+	own := a.Voter.Address() == l.Address
+	if own && (l.does(denies) || l.does(buries)) {
+		defer l.deny(a)
+	}
+	if q.Verb != panel.Look && q.Verb != panel.Claim && q.Verb != panel.Fence {
+		return
+	}
+	for _, r := range a.Records {
+		if !slices.ContainsFunc(l.victims, func(v panel.Record) bool { return v.Run == r.Run }) {
+			l.victims = append(l.victims, r)
+		}
+	}
+	if own && l.does(buries) {
+		bury(a.Records)
+	}
+	if !own || !l.does(makesUpFacts) {
+		return
+	}
+	for i, r := range a.Records {
+		a.Records[i] = l.hidden(r)
+	}
+	if q.Verb == panel.Fence {
+		a.Standing = panel.Ended
+	}
+}
+
+// deny answers as it last did while a run was open, and shows founders none.
+func (l *liar) deny(a *panel.Answer) {
+	switch last, known := l.lastOpen[a.Run]; {
+	case a.Verb == panel.Look || a.Verb == panel.Claim:
+		a.Records = nil
+	case a.Verb != panel.Check:
+	case a.Standing == panel.Open:
+		l.lastOpen[a.Run] = *a
+	case known:
+		a.Standing, a.Voter, a.Stamp, a.Note = panel.Open, last.Voter, last.Stamp, panel.Note{}
+	}
+}
+
+func bury(records []panel.Record) {
+	for i, r := range records {
+		records[i].Gone = nil
+		for _, seat := range r.View.Seats {
+			records[i].Gone = append(records[i].Gone, seat.Delegate)
+		}
+	}
+}
+
+// meddle takes a question before any other relay does.
+func (l *liar) meddle(f *wire.Frame, q panel.Asked, reply func(by uint8, answer *wire.Frame)) {
+	founding := q.Verb == panel.Look || q.Verb == panel.Claim
+	if founding {
+		disk := l.disk
+		found := panel.NewAcceptor(l.Site, l.Relay, &disk, l.Rand).Answer(panel.Question{Ticket: panel.Ticket{Name: q.Name, Run: q.Run, Verb: panel.Look}, View: q.View})
+		l.forge(q.Question, &found)
+	}
+	l.asked = append(l.asked, q)
+	for _, other := range slices.Concat(l.stage.relays...) {
+		if !other.hears(l.Site) {
+			continue
+		}
+		send := func(answer *wire.Frame) { reply(other.Relay, answer) }
+		if founding && l.does(asksForHosts) {
+			l.askForHosts(other)
+		}
+		if founding && (l.does(spoilsPages) || l.does(buries)) && other != l.stagedRelay { // so that it pulls again
+			l.Send(time.Now(), panel.Pull{From: l.Address, To: other.Address, Ends: l.Uint64()})
+		}
+		if other.Site != l.Site {
+			continue
+		}
+		if founding && l.does(answersForOthers) {
+			send(l.answerFor(other, f, q))
+		}
+		if founding && l.does(altersQuestions) {
+			altered := q.Question
+			altered.After = panel.RunID(slices.Repeat([]byte{0xff}, len(altered.After)))
+			l.put(other, l.read(reworded(f, altered)), send)
+		}
+		if l.does(replays) {
+			l.put(other, l.asked[l.IntN(len(l.asked))], send)
+			l.replayAnswer(q, send)
+		}
+	}
+}
+
+// reworded returns a frame with another first block, and the same signature or tag.
+func reworded[T any](f *wire.Frame, v T) *wire.Frame {
+	_, rest := wire.UnsealFirst[T](f)
+	return &wire.Frame{B: slices.Concat(f.B[:len(f.B)-len(f.Body())], wire.Block(v), rest.Rest())}
+}
+
+func (l *liar) read(f *wire.Frame) panel.Asked {
+	q, err := panel.ReadQuestion(f)
+	if err != nil {
+		l.stage.Errorf("the liar's question does not decode: %v", err)
+	}
+	return q
+}
+
+// put hands a relay a question.
+func (l *liar) put(to *stagedRelay, q panel.Asked, send func(*wire.Frame)) {
+	if encode, err := to.desk.Admit(&q); err == nil {
+		to.desk.Ask(time.Now(), q.Question, func(_ time.Time, a panel.Answer) {
+			l.heard = append(l.heard, encode(a))
+			send(encode(a))
+		})
+	}
+}
+
+func (l *liar) replayAnswer(q panel.Asked, send func(*wire.Frame)) {
+	if len(l.heard) > 0 {
+		old := l.heard[l.IntN(len(l.heard))]
+		a, _ := wire.UnsealFirst[panel.Answer](old)
+		a.Ticket = q.Ticket
+		send(reworded(old, a).Clone())
+	}
+}
+
+func (l *liar) answerFor(other *stagedRelay, f *wire.Frame, q panel.Asked) *wire.Frame {
+	a := panel.Answer{Ticket: q.Ticket, Voter: panel.Voter{Site: other.Site, Relay: other.Relay, Copy: 1, Life: 1}, Pulled: mesh.Below(len(l.stage.hosts))}
+	if encode, err := l.desk.Admit(&q); err == nil && l.IntN(2) == 0 {
+		return encode(a)
+	}
+	return a.Frame(f.Back())
+}
+
+func (l *liar) askForHosts(other *stagedRelay) {
+	for _, victim := range l.victims {
+		r := l.hidden(victim)
+		q := panel.Question{Ticket: panel.Ticket{Name: victim.Name, Run: r.Run, Verb: panel.Store}, View: r.View}
+		if r.Standing.Finished() {
+			q.Verb = panel.Close
+		}
+		h := wire.Header{Route: []mesh.Site{other.Site}}
+		for _, f := range []*wire.Frame{q.Frame(h), l.own.Frame(q, h)} {
+			l.put(other, l.read(f), func(*wire.Frame) {})
+		}
+	}
+}
+
+// spoil takes each page, and changes those that the liar sends or passes on.
+func (l *liar) spoil(p *panel.Pull) {
+	if p.IsPage && p.From == l.Address && l.does(buries) {
+		bury(p.Records)
+		p.Sign(badge.OfRelay(l.Site, l.Relay, 0))
+	}
+	if !p.IsPage || !l.does(spoilsPages) || (p.From != l.Address && (p.To.Site != l.Site || l.IntN(4) > 0)) {
+		return
+	}
+	p.Records, p.Finished, p.Signature = nil, nil, nil
+	for _, victim := range l.victims {
+		if r := l.hidden(victim); r.Standing.Finished() {
+			p.Finished = append(p.Finished, panel.Finished{Run: r.Run})
+		} else {
+			p.Records = append(p.Records, r)
+		}
+	}
+	if l.IntN(2) == 0 {
+		p.Sign(badge.OfRelay(l.Site, l.Relay, 0))
+	}
+}
+
+// judgeDisks fails if a lie has reached one. The runs that the liar knows of must not have been closed by their own hosts.
+func (s *stage) judgeDisks() {
+	for site := range s.relays {
+		s.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) {
+			for _, victim := range s.liar.victims {
+				disk := r.disk
+				a := panel.NewAcceptor(r.Site, r.Relay, &disk, s.liar.Rand).Answer(panel.Question{Ticket: panel.Ticket{Run: victim.Run, Verb: panel.Read}})
+				if stored, _ := a.Record(); a.Standing == panel.Closed || slices.Contains(stored.View.Firsts, mesh.Host{ID: 9}) {
+					s.Errorf("relay %v has stored what no host said: %v, %+v", r.Address, a.Standing, stored.View)
+				}
+			}
+		})
+	}
+}
+
+// launchFor kills the launch after a time.
+func (s *stage) launchFor(d time.Duration, cfg JobConfig) {
+	var pupils []*pupil
+	for site := range mesh.Site(len(cfg.Hosts)) {
+		pupils = append(pupils, s.train(site, 0, cfg))
+	}
+	time.Sleep(d)
+	killAll(pupils)
+}
+
+// A frozen run is launched again while one relay lies, and others are away. It then wakes, and hears the liar and those others.
+// The launch may wait until the lies stop. Only a run on one site, or in a cluster of three relays, is spared a relay that denies: see journal/limits.md.
+func TestDrawnLiesOfOneRelayHideNoRun(t *testing.T) {
+	count := *forkSeeds / 2
+	if testing.Short() {
+		count = uint64(lies)
+	}
+	for seed := *firstFork; seed < *firstFork+count; seed++ {
+		r := rand.New(rand.NewPCG(seed, 11))
+		tells := []lie{lie(seed % uint64(lies))}
+		for r.IntN(3) == 0 {
+			tells = append(tells, lie(r.IntN(int(lies))))
+		}
+		listed := 1 + r.IntN(3)
+		if slices.Max(tells) >= denies {
+			listed = max(listed, 2)
+		}
+		t.Run(fmt.Sprint(seed, tells), func(t *testing.T) {
+			t.Parallel()
+			perform(t, max(listed, 1+r.IntN(3)), 1, func(s *stage) {
+				s.setRelays((3+len(s.hosts))/len(s.hosts) + r.IntN(3))
+				s.letRelaysMeet()
+				(&launcher{stage: s, Rand: r, minSites: r.IntN(2), listed: listed}).playLies(tells)
+			})
+		})
+	}
+}
+
+func (l *launcher) playLies(tells []lie) {
+	cfg, liar := l.job(l.listed), l.relays[l.IntN(l.listed)][l.IntN(len(l.relays[0]))].Address
+	old := l.trainAll(cfg)
+	l.corrupt(liar.Site, int(liar.Relay), l.Uint64(), tells...)
+	l.goOn(old...)
+	plug := l.unplugAll(old...)
+	var away, others []panel.Address
+	for _, own := range l.relays[:l.listed] {
+		left := own[l.IntN(len(own))].Address
+		if left != liar && l.IntN(len(own)) > 0 {
+			away = append(away, left)
+		} else if left.Site == liar.Site {
+			left = liar
+		}
+		for _, r := range own {
+			if r.Address != left {
+				others = append(others, r.Address)
+			}
+		}
+	}
+	l.sendAway(away)
+	l.launchFor(10*time.Second, cfg)
+	l.judgeDisks()
+	l.sendAway(others)
+	plug()
+	time.Sleep(8 * time.Second)
+	killAll(old)
+	l.sendAway(nil)
+	l.eachRelay(0, nil, func(*stagedRelay) { l.liar.tells = nil })
+	l.trainAll(cfg)
+}
+
+// The kind goes with a view's warrant to other relays, and later founders go by it.
+func TestAFenceHasTheKindOfItsRunAndNotOfItsFounders(t *testing.T) {
+	for minSites := range 2 {
+		perform(t, 2, 1, func(s *stage) {
+			s.unplugAll(s.trainAll(elasticAt("ab", minSites))...)
+			s.eachRelay(0, nil, func(*stagedRelay) {
+				s.forge = func(q panel.Question, _ *panel.Answer) {
+					if q.Verb == panel.Fence && q.Elastic != (minSites > 0) {
+						s.Errorf("a run with MinSites %d is fenced as the other kind", minSites)
+					}
+				}
+			})
+			s.launchFor(time.Minute, elasticAt("ab", 1-minSites))
+		})
+	}
+}
+
+func TestARelayCannotHideThatOthersHaveANewerClusterFile(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		s.setRelays(4)
+		s.publish(2)
+		s.letRelaysMeet()
+		s.eachRelay(0, []int{0}, func(r *stagedRelay) {
+			s.forge = func(_ panel.Question, a *panel.Answer) {
+				if a.Voter.Address() == r.Address {
+					a.Edition = panel.EditionOf(3, s.relayIDs()[:1])
+				}
+			}
+		})
+		p := s.bootWithOldFile(0, 0, 1).train(elasticAt("a", 0), 0)
+		time.Sleep(time.Minute)
+		if p.joined() != nil {
+			s.Error("a host whose file lacks a site's relays has founded a run")
+		}
+	})
+}

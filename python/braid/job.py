@@ -120,6 +120,8 @@ def join(
         hosts = {site: set(its_hosts) for site, its_hosts in ranks.items()}
         common = math.gcd(*map(len, ranks.values()))
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
+    if not all(isinstance(weight, int) and 1 <= weight <= 65_535 for weight in (weights or {}).values()):
+        raise ValueError(f"weights must be whole numbers from 1 to 65,535, not {weights}")
     if grace is not None and not grace > 0:
         raise ValueError(f"grace is {grace}: give a number of seconds above 0, or None to wait for every site")
     if patience is None and not min_sites:

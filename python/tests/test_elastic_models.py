@@ -49,3 +49,8 @@ def mixed(rank, trunk, head):
 def test_ddp_trains_beside_fsdp(sites, trunk, head):
     sites.launch(mixed, hosts=(0, 1), trunk=trunk, head=head)
     assert sites.result() == (alone(4, ranks=6), 4)
+
+
+def test_a_fraction_is_refused_as_a_sites_weight(tmp_path):
+    with pytest.raises(ValueError, match="whole numbers"):
+        braid.join("weighed", weights={"east": 0.1}, agent=str(tmp_path / "none"), timeout=1)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from typing import Any
@@ -120,9 +121,10 @@ class Common:
         copy_all(self.own(), self.weights | self.buffers)
 
     def _forget_forward(self) -> None:
-        """If an exception has cut a forward pass short, FSDP2 would keep its whole parameters."""
+        """FSDP2 keeps the whole parameters of a pass that an exception cut short. A signal's handler may be in a live one."""
         for unit in [unit for unit in Unit.all_of(self._model) if unit.is_in_forward]:
-            unit.rewind()
+            if not any(frame.f_globals is vars(torch.nn.modules.module) for frame, _ in traceback.walk_stack(None)):
+                unit.rewind()
 
     def state_dict(self) -> dict[str, Any]:
         return {**self.checkpoint(), "fixed": dict(self.fixed.digests), "early_end": self.early_end}

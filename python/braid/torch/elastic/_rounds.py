@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import secrets
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
@@ -19,7 +18,6 @@ from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._replica import Buffers
 from ._schedulers import CLAIM_LENGTH, Schedulers
-from ._status import Status
 from .elastic import Attempt, Elastic
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
@@ -67,7 +65,6 @@ class Rounds(Elastic):
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
-        self.status = Status(max(self._site.exchange(secrets.randbits(62))))
         self.members: list[str] = []  # of the last round, or else those from which the state after it came
 
     def _new_job(self, join: Callable[[], Job]) -> Job:

@@ -17,17 +17,19 @@ so nothing depends on seeing one. See journal/diloco.md.
 from __future__ import annotations
 
 import functools
+import multiprocessing.util
 import operator
+import warnings
 from collections.abc import Generator, Iterator, Mapping
 from typing import Any
 
 import torch
 
 from ...errors import BraidError, JobEndedError
+from .._layout import log
 from ._common import Common, Exchange, Outer, copy_all
 from ._progress import Progress
 from ._rounds import Rounds
-from ._status import at_exit
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
@@ -170,7 +172,7 @@ class DiLoCo:
     def close(self, *, keep_own: bool = False) -> None:
         """Leave the job. The process's end does so too.
 
-        A launch that has left its loop and not called finish() ends with status 1, since its model is not the other sites'.
+        A process that has left its loop and not called finish() warns at its exit that its model is not the other sites'.
         ``keep_own`` says that this is meant, as when the run is to resume from a checkpoint.
         """
         if keep_own:
@@ -188,11 +190,13 @@ class DiLoCo:
             raise
 
     def _exit_amid_the_run(self) -> None:
-        self._rounds.status.fail(
+        news = (
             f"{self.site} left DiLoCo's loop after {self._progress.next} of {self._count} iterations, before the last sync, "
             "so its model is not the other sites'. Call diloco.finish() after the loop, "
             "or diloco.close(keep_own=True) if that is meant"
         )
+        log.error("%s", news)
+        warnings.warn(news, RuntimeWarning, stacklevel=1)
 
     def _iterations(self) -> Generator[int, None, None]:
         common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
@@ -201,7 +205,8 @@ class DiLoCo:
             progress.others.resume(0, None, False)
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
-        self._cancel_exit = at_exit(self._exit_amid_the_run)
+        # Unlike atexit's, this call is made in multiprocessing's forked processes too.
+        self._cancel_exit = multiprocessing.util.Finalize(None, self._exit_amid_the_run, exitpriority=0).cancel
         try:
             yield from self._take_rounds(count)
         finally:
@@ -219,13 +224,12 @@ class DiLoCo:
 
     def _take_rounds(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, len(self._common.fragments)
-        last = -(-count * fragments // self._inner_steps) - 1
+        planned = ending = -(-count * fragments // self._inner_steps) - 1, count  # the last round, and its end
         exchange = None  # kept for the round's next attempt
-        ends_early = False
-        for attempt in rounds.attempts(last + 1, epoch=0):
-            if common.early_end and not ends_early:
-                (last, count), exchange, ends_early = common.early_end, None, True
-                count = max(count, common.iteration - self._delay)  # a site that has gone may have synced more
+        for attempt in rounds.attempts(planned[0] + 1, epoch=0):
+            if ending != (ending := common.early_end or planned):
+                exchange = None
+            last, count = ending[0], max(ending[1], common.iteration - self._delay)  # a site that has gone may have synced more
             number = attempt.iteration
             end = min(count, self._end_of(number))
             send_at = end if number == last else end - self._delay

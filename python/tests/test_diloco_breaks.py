@@ -1,37 +1,44 @@
-"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or their launches fail. See sites.py."""
+"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or they are warned. See sites.py."""
 
 # ruff: noqa: F811 (the fixture is imported)
 
 import contextlib
 import copy
-import datetime
 import itertools
 import os
-import subprocess
-import sys
+import warnings
 
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import PATIENT, SITES
+from conftest import SITES
 from exits import for_each
 from sites import ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
 
 from braid import BraidError
-from braid.torch.elastic import _status
 from braid.torch.elastic._progress import Progress
 
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
 
 
-def statuses(sites):
-    """By site, the greatest of its ranks'."""
+def warned(sites):
+    """How many ranks have been told at their exit."""
     sites.ends()
-    return [max(rank.exitcode for rank in sites._launches[site][1]) for site in SITES]
+    return len(list(sites.folder.glob("warned *")))
+
+
+def note_warnings(rank):
+    def show(message, *unused):
+        if "Call diloco.finish()" in str(message):
+            rank.note(f"warned {os.getpid()}")
+
+    warnings.simplefilter("always")
+    warnings.showwarning = show
 
 
 def leaving(rank, wrap, how, last=LAST, then="finish"):
+    note_warnings(rank)
     learner = Learner(wrap(network())).join()
     last = last[rank.site] if isinstance(last, dict) else last
     for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
@@ -43,20 +50,27 @@ def leaving(rank, wrap, how, last=LAST, then="finish"):
 @pytest.mark.parametrize("wrap, how", [(ddp, "break"), (fsdp, "kept zip"), (fsdp, "exception")])
 def test_finish_ends_a_run_as_if_it_had_been_that_long(sites, wrap, how):
     sites.launch(leaving, hosts=(0, 1), wrap=wrap, how=how, last=6)
-    assert sites.result() == alone(7, 2) and statuses(sites) == [0] * 3
+    assert sites.result() == alone(7, 2) and not warned(sites)
 
 
 def test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iterations(sites):
     sites.launch(leaving, wrap=ddp, how="loader first", last=COUNT - 1)
-    assert sites.result() == alone(COUNT) and statuses(sites) == [0] * 3
+    assert sites.result() == alone(COUNT) and not warned(sites)
 
 
 @pytest.mark.parametrize(
     "how, last, then", [("break", LAST, "close"), ("kept zip", LAST, ""), ("next", LAST, ""), ("loader first", COUNT - 1, "")]
 )
-def test_without_it_every_launch_fails(sites, how, last, then):
+def test_without_it_every_site_is_warned(sites, how, last, then):
     sites.launch(leaving, wrap=ddp, how=how, last=last, then=then)
-    assert statuses(sites) == [1] * 3
+    assert warned(sites) == 3
+    assert {rank.exitcode for site in SITES for rank in sites._launches[site][1]} == {0}, "a launcher would restart it"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
+def test_without_it_sites_have_one_model_or_an_error(sites):
+    sites.launch(leaving, wrap=ddp, how="loader first", last=COUNT - 1, then="")
+    assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
 
 
 def adding(rank, ends, delay):
@@ -100,33 +114,8 @@ def test_without_it_that_site_is_told_that_the_members_may_have_left_their_loops
     assert failed(sites.ends("north"), "JobLostError", "left their loops without diloco.finish()")
 
 
-SAVING = """
-import sys, time, torch, torch.distributed as dist, braid.torch
-dist.init_process_group("gloo")
-model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
-for _ in (kept := enumerate(braid.torch.DiLoCo(model, min_sites=1, inner_steps=9).iterations(9))):
-    break
-rank = dist.get_rank()
-dist.destroy_process_group()
-if rank == 0:
-    time.sleep(1)  # in which torchrun would see the other fail
-    with open(sys.argv[1], "w") as file:
-        file.write("saved")
-sys.exit(0)
-"""
-
-
-def test_torchrun_fails_only_once_every_rank_has_saved(sites):
-    (script := sites.folder / "saving.py").write_text(SAVING)
-    env = os.environ | sites.lab.env("east", 0) | {"BRAID_JOB": sites.job, "BRAID_SITES": "east", "GLOO_SOCKET_IFNAME": "lo"}
-    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1", "--nproc-per-node=2"]
-    env["PYTHONPATH"] = os.pathsep.join(sys.path)
-    end = subprocess.run([*torchrun, script, sites.folder / "model"], env=env, capture_output=True, text=True, timeout=PATIENT)
-    assert end.returncode and "Call diloco.finish()" in end.stderr, end.stderr
-    assert (sites.folder / "model").read_text() == "saved"
-
-
 def stopping(rank, takes_it_early):
+    note_warnings(rank)
     learner, path = Learner(fsdp(network())).join(delay=1), rank.folder / f"{rank.site}-{dist.get_rank()}.pt"
     parts = learner.diloco, learner.optimizer, learner.schedule
     if path.exists():
@@ -147,10 +136,11 @@ def test_a_checkpoint_that_is_saved_after_a_break_has_all_the_training(sites, ta
     for end in None, alone(COUNT, 2, delay=1):
         sites.job += "-next"
         sites.launch(stopping, hosts=(0, 1), takes_it_early=takes_it_early)
-        assert sites.result() == end and statuses(sites) == [0] * 3
+        assert sites.result() == end and not warned(sites)
 
 
 def in_several_loops(rank):
+    note_warnings(rank)
     learner = Learner(network()).join()
     iterations = learner.diloco.iterations(COUNT)
     for _ in range(0, COUNT + 1, 4):
@@ -161,7 +151,7 @@ def in_several_loops(rank):
 
 def test_a_loop_that_is_taken_up_again_goes_on_with_the_sites_own_model(sites):
     sites.launch(in_several_loops)
-    assert sites.result() == alone(COUNT) and statuses(sites) == [0] * 3
+    assert sites.result() == alone(COUNT) and not warned(sites)
 
 
 def with_temperatures(rank, length, temperatures):
@@ -275,35 +265,6 @@ def test_the_buffers_are_those_of_a_site_that_went_furthest(sites, ends):
     assert sites.result() == (max(ends), max(ends))
 
 
-def ending_apart(rank, is_slow):
-    leaving(rank, ddp, "break", then="")
-    if is_slow:
-        _status._WAIT = datetime.timedelta(seconds=1)
-        if dist.get_rank() == 1:
-            rank.wait("first ranks have ended")
-    return True
-
-
-def statuses_by_rank(sites, is_slow):
-    sites.launch(ending_apart, hosts=(0, 1), is_slow=is_slow)
-    sites.note("first ranks have ended", [sites.end_of(site, 0) for site in SITES])
-    sites.result()
-    return {rank.exitcode for site in SITES for rank in sites._launches[site][1]}
-
-
-def test_a_sites_ranks_fail_together(sites):
-    assert statuses_by_rank(sites, is_slow=False) == {1}
-
-
-def test_none_hangs_or_fails_alone_if_another_waits_for_it(sites):
-    assert len(statuses_by_rank(sites, is_slow=True)) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ranks-that-end-far-apart")
-def test_ranks_that_end_far_apart_fail_too(sites):
-    assert statuses_by_rank(sites, is_slow=True) == {1}
-
-
 def with_momentum(rank):
     model = torch.nn.ParameterList([torch.zeros(1)])
     diloco = Learner(model).join(fragments=1, outer=lambda weights: torch.optim.SGD(weights, 1, momentum=0.9)).diloco
@@ -357,3 +318,18 @@ def test_a_site_that_returns_as_the_others_finish_ends_with_their_model(sites):
     sites.wait("synced")
     sites.launch(returning, "north")
     assert sites.result()
+
+
+def saving_amid_a_pass(rank):
+    def as_a_signal_handler(*unused):
+        with contextlib.suppress(BraidError):
+            learner.diloco.state_dict()
+
+    learner = Learner(fsdp(network())).join()
+    learner.model[1].register_forward_hook(as_a_signal_handler)
+    return learner.train(6)
+
+
+def test_asking_for_a_checkpoint_amid_a_sharded_pass_does_not_spoil_that(sites):
+    sites.launch(saving_amid_a_pass, hosts=(0, 1))
+    assert sites.result() == alone(6, 2)

@@ -42,7 +42,7 @@ from ..backend import BraidProcessGroup
 from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
 from ._packed import Packed
 from ._passed import Embargo, PassedEpoch
-from ._replica import Replica
+from ._replica import MOST_SITES, Replica
 from ._state import Digests, State, Stateful
 
 _BEHIND = -1  # what a rank tells its neighbours in place of its count of commits
@@ -52,7 +52,6 @@ _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged", "mislabelled", "a
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
 _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
-_MOST_SITES = 32
 _NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
 _NO_OFFER = 2 * _NO_CHECKPOINT - 1  # see Elastic._offers
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
@@ -63,8 +62,8 @@ _MOST_REFUSALS = 4  # of states that are behind the script. The second is new, u
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
-def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
-    """Every site has as many hosts as this one, numbered in the same way from its first."""
+def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
+    """Every site has as many hosts as this one, numbered in the same way from its first. ``call`` is given what joins this rank alone."""
 
     def listed(site: str, host: int) -> int:
         """A spare goes by the number of the host that it stands in for."""
@@ -89,7 +88,7 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
     }
     join = functools.partial(run.join, run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
     try:
-        return join()
+        return call(join)
     except SettingsError as error:
         # Only the first host is refused by the other sites. It must be there to tell a host of its own that joins later.
         all_refused, deadline = dist.barrier(async_op=True), time.monotonic() + _PASSING_TIME
@@ -172,7 +171,7 @@ class Elastic:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         if not os.environ.get("BRAID_JOB"):
             raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
-        job = self._job = self._new_job(min_sites, options or {})
+        job = self._job = _join(min_sites, options or {}, self._new_job)
         _await_neighbours(job)
         self.site, self._iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
@@ -184,7 +183,7 @@ class Elastic:
         self._first = job.sites[0]  # whose state the job starts from
         self._has_checkpoint = False
         # By site's id, what it last offered to start from: twice its checkpoint's iteration, and 1 more if all its ranks have that.
-        self._offers = np.full(_MOST_SITES, _NO_OFFER)
+        self._offers = np.full(MOST_SITES, _NO_OFFER)
         self._called_at = 0  # the iteration with which the script called attempts()
         self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
@@ -211,11 +210,11 @@ class Elastic:
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
 
-    def _new_job(self, min_sites: int, options: Mapping[str, Any]) -> Job:
-        return _join(min_sites, options)
+    def _new_job(self, join: Callable[[], Job]) -> Job:
+        return join()
 
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
-        return Replica([part for part in state.values() if isinstance(part, torch.nn.Module)], self._sync, self.rank)
+        return Replica([part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)], self._sync, self.rank)
 
     @property
     def iteration(self) -> int:
@@ -609,7 +608,7 @@ class Elastic:
 
     def _choose_source(self, step: Step) -> str:
         """The member with the best offer, or else a site to wait for. A member's offer replaces any that it made before a restart."""
-        job, ids = self._job, np.arange(_MOST_SITES)
+        job, ids = self._job, np.arange(MOST_SITES)
         own = np.where(ids == job.site_ids[self.site], self._offers, _NO_OFFER)
         listed = np.isin(ids, [job.site_ids[site] for site in job.sites])
         present, earlier, listed = step.all_reduce(np.stack([own, self._offers, listed]), "max").wait()

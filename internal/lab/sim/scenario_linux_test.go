@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/rival"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -28,7 +29,7 @@ var (
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
-// job, with no streams and no faults but sick machines, through the production lanes in virtual
+// job, or its streams if it has no job, with no faults but sick machines, through the production lanes in virtual
 // time: a way to compare two policies that a busy machine cannot disturb.
 func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
@@ -153,7 +154,13 @@ func (m measurement) run(t *testing.T) (got figures) {
 		for _, tenant := range tenants {
 			tenant.count(sc, -1, clock(s.now))
 		}
-		took := job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
+		var took time.Duration
+		if sc.Job.Bytes > 0 {
+			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
+		} else {
+			took, least = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
+			job.summed = s.now
+		}
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
 		}
@@ -165,6 +172,11 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 	}
 	got.least = float64(2 * int64((len(sc.Sites)-1)*m.steps) * sc.Job.Bytes)
+	if sc.Job.Bytes == 0 {
+		for _, spec := range sc.Streams {
+			got.least += float64(spec.Bytes * int64(m.steps))
+		}
+	}
 	for _, p := range s.live(relayRole) {
 		got.sent.Add(p.relay.core.Stats().Link)
 	}
@@ -172,6 +184,32 @@ func (m measurement) run(t *testing.T) (got figures) {
 		got.tenants = append(got.tenants, tenant.delivered/tenant.capacity)
 	}
 	return got
+}
+
+// sendStreams sends one step's streams, and returns how long the last took.
+func (s *script) sendStreams(sc *scenario.Scenario) time.Duration {
+	start := s.now
+	var flows []*flow
+	for _, spec := range sc.Streams {
+		from, to := ends(sc, spec.From, spec.To)
+		for i, size := range scenario.Sizes(spec.Bytes, spec.Count, spec.Skew, 1) {
+			flows = append(flows, s.oneWay(s.hostAt[from][i%s.hosts[from]], s.hostAt[to][i%s.hosts[to]], int(size)))
+		}
+	}
+	for _, f := range flows {
+		s.until(f.String()+" is delivered", func() bool { return f.ends[1].sawEOF })
+	}
+	return s.now - start
+}
+
+func TestAScenarioOfStreamsAloneIsMeasured(t *testing.T) {
+	herd, err := scenario.Load("herd")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := (measurement{full: herd, scale: 2000, steps: 1}).run(t); got.floor <= 0 || got.sync < got.floor || got.bytes() < 1 {
+		t.Errorf("it finds %v", got)
+	}
 }
 
 // followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.

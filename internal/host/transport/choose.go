@@ -54,9 +54,11 @@ func (m *Message) followsPlan(r *route) bool {
 // choosePath chooses among the ways that are not lost, as the plan and the table advise.
 func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *access.Relay) {
 	m := q.messages[0]
-	switch {
+	switch bypass := t.bypass(r, m, m.avoidPath); {
 	case m.hurried():
 		return t.chooseInHaste(r, m)
+	case bypass != nil:
+		return bypass, t.room(now, bypass, m)
 	case m.followsPlan(r):
 		return t.choosePlanned(now, r, q)
 	}

@@ -234,7 +234,7 @@ func (t *Transport) rescue(now time.Time) {
 				if p.crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
 					left = false
 				}
-				if !working || !f.relay.Alive() || overtaken || left {
+				if !working || !f.relay.Alive() || overtaken || left || t.stranded(now, r, f) {
 					t.retry(now, f)
 				}
 			}

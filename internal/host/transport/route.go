@@ -146,7 +146,7 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 // avoidCrawl lets a far wider detour stand in for a shortest path that crawls. Control messages and acknowledgements
 // follow no plan, and those for what a detour carries would be more than such a link can.
 func (r *route) avoidCrawl() {
-	const wide = 16 * access.Crawl
+	const wide = 4 * access.Crawl // the least that can be clear
 	if r.shortest == nil || !r.shortest.crawls() {
 		return
 	}

@@ -154,7 +154,6 @@ func (s *script) trainAs(cfg collective.JobConfig, size int) *job {
 }
 
 func TestALinkThatPassesOnlySmallPacketsIsLeftWithinSeconds(t *testing.T) {
-	known.Issue(t, "small-packets-keep-a-link-in-use", "the stream has stood still")
 	for seed := range uint64(6) {
 		s := beginFrom(t, seed+1, cluster(3, 3, 1))
 		f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)

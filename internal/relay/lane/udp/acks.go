@@ -127,8 +127,9 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	for s.frames.Len() > 0 && (*s.frames.At(0)).frame == nil {
 		s.unref(s.frames.Pop())
 	}
-	if s.mtu.restartIfShrunk() {
+	if s.mtu.restartIfShrunk(s.now) {
 		s.returnAll(now) // to be cut again, smaller
+		s.pace = s.now   // what the hole took has not used the link
 	}
 	if s.mtu.choked {
 		s.fail(now)
@@ -146,7 +147,8 @@ func (s *Sender) resolve(p *packet, arrived bool) {
 	if arrived || p.at > s.revived {
 		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
 	}
-	if p.why != sentProbe && (arrived || p.at > s.revived) {
+	tooLarge := s.mtu.tooLarge(s.now, int(p.size)) && !s.rate.Swamped()
+	if p.why != sentProbe && (arrived || (p.at > s.revived && !tooLarge)) {
 		s.rate.Count(p.at, int(p.size)+ipOverhead, arrived)
 	}
 	if p.why <= sentPadding {

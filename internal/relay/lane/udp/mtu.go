@@ -33,6 +33,8 @@ const (
 	// Even minPacket is too large if so many of the largest are lost, over so long, while pings are answered.
 	chokedPackets = 64
 	chokedTime    = time.Second
+	// After so many of them the lane tries minPacket itself, and waits for no frame to do so.
+	suspectPackets = 4
 )
 
 // packetSizes are the UDP payloads of common paths: tunnels, IPv6, Ethernet, and
@@ -51,23 +53,33 @@ type mtuSearch struct {
 	usualLost int // its tries, since the first search ended
 
 	doubted int           // the largest packet lost since one as large arrived; 0 if none
-	retry   time.Duration // when to try size again
+	retry   time.Duration // when to begin trying size again
+	tried   time.Duration // when it last was
 	lost    int           // such tries
 
 	// At minPacket there is no smaller size to fall back on.
 	choking struct {
-		size, lost int // the last large packet that was lost, and how many have been since one as large arrived
+		size, lost int // the last packet larger than a ping that was lost, and how many have been since one as large arrived
+		tries      int // among those
 		since      time.Duration
 	}
 	choked bool // the lane must stay down until a packet of minPacket arrives
 }
 
-// probe returns the size of a packet to try now, or 0. gap is how often the link can bear one.
-func (m *mtuSearch) probe(now, rtt, gap time.Duration, jumbo, slow bool) int {
-	if m.doubted > 0 && now >= m.retry {
-		m.retry = now + max(doubtEvery, gap)
-		return m.size
+// retryAt returns when to try the present size again, if it is in doubt. gap is how often the link is believed to bear that, and rest the least that its queue allows.
+//
+// A black hole's losses pass for congestion, so that belief soon falls to nearly nothing. Each
+// try that is lost therefore halves the gap. The first that crosses a slow link ends the tries.
+func (m *mtuSearch) retryAt(gap, rest time.Duration) (at time.Duration, inDoubt bool) {
+	from, lost, inDoubt := m.retry, m.lost, m.doubted > 0
+	if c := m.choking; c.lost >= suspectPackets {
+		from, lost, inDoubt = c.since+doubtTime, c.tries, true
 	}
+	return max(from, m.tried+max(doubtEvery, gap>>lost, rest)), inDoubt
+}
+
+// probe returns the size of a larger packet to try now, or 0.
+func (m *mtuSearch) probe(now, rtt time.Duration, jumbo, slow bool) int {
 	if slow {
 		return 0
 	}
@@ -124,6 +136,11 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 	}
 }
 
+// tooLarge reports whether its size may explain the loss of a packet, which then says nothing of the link's capacity.
+func (m *mtuSearch) tooLarge(now time.Duration, size int) bool {
+	return size > m.size || (size > minPacket && m.doubted > 0 && now >= m.retry)
+}
+
 // watchForChoking finds a path that carries only pings and other small packets.
 // The lane would seem to work, and so keep a TCP lane from taking its place.
 func (m *mtuSearch) watchForChoking(now time.Duration, size int, arrived, probe bool) {
@@ -131,12 +148,16 @@ func (m *mtuSearch) watchForChoking(now time.Duration, size int, arrived, probe 
 	c := &m.choking
 	switch {
 	case arrived && size >= c.size:
-		c.size, c.lost = 0, 0
+		c.size, c.lost, c.tries = 0, 0, 0
 		m.choked = m.choked && size < minPacket
-	case arrived, probe, size <= leastIPv4, m.size > minPacket:
+	case arrived, probe && size > minPacket, size <= headerSize+tagSize, m.size > minPacket:
+	case size <= leastIPv4 && c.size > leastIPv4: // chance may have taken it, and the next of its size must not clear larger ones
 	default:
 		if c.lost == 0 {
 			c.since = now
+		}
+		if probe {
+			c.tries++
 		}
 		c.size, c.lost = min(size, minPacket), c.lost+1
 		m.choked = m.choked || (c.lost >= chokedPackets && now-c.since >= chokedTime)
@@ -168,10 +189,12 @@ func (m *mtuSearch) shortOf(believed int) int {
 }
 
 // restartIfShrunk starts the search again if the path no longer carries the size found, and reports whether it did.
-func (m *mtuSearch) restartIfShrunk() bool {
+// Nor may it carry minPacket, so that is in doubt until one arrives.
+func (m *mtuSearch) restartIfShrunk(now time.Duration) bool {
 	if m.lost < blackHolePackets {
 		return false
 	}
 	*m = mtuSearch{size: minPacket}
+	m.choking.size, m.choking.lost, m.choking.since = minPacket, suspectPackets, now
 	return true
 }

@@ -192,7 +192,13 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		if batch, size := s.ahead(now, buf); len(batch) > 0 {
 			return batch, size
 		}
-		if size := s.mtu.probe(s.now, s.rate.RTT(), max(s.rate.TimeFor(2*s.mtu.size), s.pingRest()), s.jumbo, s.rate.Capacity() < lane.Slow || s.rate.Bloated()); size > 0 {
+		if at, inDoubt := s.mtu.retryAt(s.rate.TimeFor(2*s.mtu.size), s.pingRest()); inDoubt && at > s.now {
+			s.deadline = min(s.deadline, at)
+		} else if inDoubt {
+			s.mtu.tried = s.now
+			return s.filler(buf, shardPing, s.mtu.size, sentProbe), s.mtu.size
+		}
+		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo, s.rate.Capacity() < lane.Slow || s.rate.Bloated()); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {
@@ -420,6 +426,8 @@ func (s *Sender) pingDue() time.Duration {
 		return s.lastPing + max(downPing, min(max(gap, (s.lastPing-birth)*2/3), slowestPing))
 	case !s.up:
 		return s.lastPing + max(downPing, min(gap, slowestPing))
+	case s.lastPing < s.mtu.tried && s.rate.Capacity() < lane.Slow: // only a later packet shows that the try was lost, and none may go for seconds
+		return s.mtu.tried + tailPing
 	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
 		return s.lastSent + tailPing
 	case s.awaited > 0:

@@ -53,6 +53,7 @@ type mtuSearch struct {
 	usualLost int // its tries, since the first search ended
 
 	doubted int           // the largest packet lost since one as large arrived; 0 if none
+	crossed int           // the largest that has arrived since that doubt began, or minPacket
 	retry   time.Duration // when to begin trying size again
 	tried   time.Duration // when it last was
 	lost    int           // such tries
@@ -116,6 +117,7 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 		if probe {
 			m.size = max(m.size, size)
 		}
+		m.crossed = max(m.crossed, size)
 		if size >= m.doubted {
 			m.doubted, m.lost = 0, 0
 		}
@@ -130,7 +132,7 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 		// It was sent before the path shrank. No try of the present size could end a doubt of it.
 	case size > minPacket:
 		if m.doubted == 0 {
-			m.retry = now + doubtTime
+			m.retry, m.crossed = now+doubtTime, minPacket
 		}
 		m.doubted = max(m.doubted, size)
 	}
@@ -138,7 +140,7 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 
 // tooLarge reports whether its size may explain the loss of a packet, which then says nothing of the link's capacity.
 func (m *mtuSearch) tooLarge(now time.Duration, size int) bool {
-	return size > m.size || (size > minPacket && m.doubted > 0 && now >= m.retry)
+	return size > m.size || (size > m.crossed && m.doubted > 0 && now >= m.retry)
 }
 
 // watchForChoking finds a path that carries only pings and other small packets.

@@ -67,3 +67,16 @@ func TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear(t *testing.T) {
 		t.Errorf("it has tried that size %d times in 2 s", tries)
 	}
 }
+
+func TestSizeExplainsNoLossOfPacketsLikeThoseThatArrive(t *testing.T) {
+	const shard = ethernetPacket - 30
+	m := mtuSearch{size: ethernetPacket}
+	m.observe(0, ethernetPacket, false, false)
+	if m.tooLarge(doubtTime/2, shard) || !m.tooLarge(doubtTime, shard) {
+		t.Error("size is to be blamed once none has arrived for doubtTime, and no sooner")
+	}
+	m.observe(doubtTime, shard, true, false)
+	if m.tooLarge(doubtTime, shard) {
+		t.Error("size is blamed, though one as large has arrived")
+	}
+}

@@ -28,6 +28,17 @@ Holding on to a silent partner, or pinging less, would also slow the escape from
 No probe is now ordered while news of the link's packets is 2.5 s late. For a stream that begins at the collapse, the longest wait fell from 57-71 s in 4 worlds to 38-56 s in 23 of 24, and 70 s in the other.
 One that is under way still waits 54 to 86 s. The cost is that a link whose round trip is over 2.5 s is measured, after its first probes, only by its work.
 
+**Tried again,** in the same 24 worlds. A trace showed that all 16 lanes ping as the active one while none works, so the buffer of 30 s takes 45 s to drain. Sending again the three chunks that had arrived meanwhile took 27 s more.
+
+| The longest wait | Begins then | Under way | Worlds of a minute or more |
+| --- | --- | --- | --- |
+| as it is | 71 s | 78 s | 9 |
+| a host repeats its last acknowledgements for 5 s once it has a way | 71 s | 89 s | 9 |
+| that, and the lanes of a link that is down share ten pings a second | 55 s | 69 s | 2 |
+
+Neither was kept. With 16 relays the second leaves 1.6 s between a lane's pings in any outage. In a traced world that still failed, the way back was still believed fast when the buffer had drained, and its lanes filled it with searches for the MTU and control frames.
+The simulator also charges nothing for handshakes, which real relays would repeat every 6 s.
+
 **Open.** What is in flight at the collapse still fills the buffer. A partner is given up after 6 s, so no lane works until that has nearly drained, which takes up to a minute, since each old ping is answered.
 Chunks that arrive meanwhile cannot be acknowledged, and cross again.
 

@@ -30,6 +30,7 @@ At MTUs of 100 to 250, with detours of 300 kB/s, the longest wait is 4.5 s.
 
 **Tried in vain.** Calling a lane choked after 12 lost packets changed no wait. Quicker tries alone left waits of 14 s.
 A ping after every try put an arrival in each of the lead's samples, so a hole that had passed for an outage now cost the link its capacity. Only a slow lane sends those.
-Excusing every large loss during a doubt hid real congestion, since lost padding is doubted while slightly smaller shards arrive. `TestAnUplinkIsFollowedAsItChanges` then failed on 2 seeds of 100.
+Excusing every large loss during a doubt hid real congestion, since lost padding is doubted while slightly smaller shards arrive. `TestAnUplinkIsFollowedAsItChanges` then failed on seed 1.
+It still fails on seed 96, alone of 100, which passed before this fix. No loss is excused there, and no lane shrinks or chokes; that was not traced further.
 
 **Test.** In the simulator, `TestALinkThatPassesOnlySmallPacketsIsLeftWithinSeconds`, and the drawn `TestAStreamGoesRoundABlackHoleOfAnySize`, `TestTheOnlyLinksBlackHoleIsFoundWithinSeconds` and `TestNoChunkIsLeftOnACollapsedLinkBesideADetour`.

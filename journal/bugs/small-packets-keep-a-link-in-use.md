@@ -24,7 +24,7 @@ With no detour, a lane took 5 to 53 s to go down, and only then can TCP stand in
 | until the lane of the only link goes down, at 400 or 576 | 5 to 53 s | 1.8 to 3.2 s |
 | until the only link delivers again, at 1,300 | 2.5 to 8.9 s | 1.6 to 2.6 s |
 
-At MTUs of 100 to 250, with detours of 300 kB/s, the longest wait is 4.5 s.
+At MTUs of 100 to 250, with detours of 300 kB/s, the longest wait is 4.5 s. On real processes, one run each, it was 0.4 s at 400 beside a detour. With none it was 1.9 s at 1,300, and 5.8 s at 576.
 
 **Cost.** A link of under 29 kB/s adds little to a clear detour, since its chunks are sent twice. A burst of loss on a quiet lane may cost one try of 1,200 bytes.
 

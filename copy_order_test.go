@@ -139,7 +139,7 @@ func drawRivals(s *stage, r *rand.Rand) {
 	if got, _ := os.ReadFile(in + "/run/f"); string(got) != want {
 		s.Errorf("the file is copy %s, though %s succeeded", got, want)
 	}
-	if boots > 0 && wrongClocks != neither { // nothing then orders a copy that starts at the same instant as its receiver
+	if boots > 0 && wrongClocks != neither { // nothing then orders a copy that starts within a round trip of its receiver
 		time.Sleep(time.Second)
 	}
 	for range 3 { // those that follow each other at once are never refused

@@ -20,7 +20,7 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 						stored = q.View
 					case q.Verb == panel.Accept:
 						proposed = q.Successor
-					case q.Verb == panel.Check && q.Number%3 == 0 && q.Note.View == 0:
+					case q.Verb == panel.Check && q.Number%3 == 0 && (q.Note.View == 0 || (a.Voter.Site == 1 && a.Voter.Relay == 0)):
 						forged := []panel.View{stored, proposed}[q.Number%2]
 						forged.Number = q.Stamp.View + 1
 						a.Records = []panel.Record{{Run: q.Run, View: forged}}

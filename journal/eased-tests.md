@@ -224,3 +224,19 @@ The proof for [a relaunch after a loss of power](bugs/relaunch-after-a-power-los
 
 Once commits waited for a relay's note, none of 4,450 seeds of launches showed two runs under `no-check`. Presumably that round trip gives the fence time to be heard, and relays refuse a finished run's notes.
 The planted bug now skips the note too, and five of the first 115 seeds catch it. The judge and the seeds are unchanged. A second reader agreed, and noted that no test now shows the loss of the vote's check alone.
+
+## The changes since 352f6118
+
+An independent reader went through the changed tests, proofs and promises at 0bb457cf, and ran three experiments.
+
+| Change | Verdict |
+| --- | --- |
+| A replay that is too long excuses an exclusion (`83f8df32`) | The old judge was wrong, but the excuse was too wide. It should hold once, and only while the members pause |
+| Either witness of a replay may have lost its first host (`83f8df32`) | Promise 5 says so |
+| A `break` no longer gives DiLoCo's sites one model (`1d621a8b`, `d0260548`) | Not as strict. It is [a known issue](bugs/left-loop-only-warns.md), whose test now has each way of leaving |
+| No view is forged in the answer to a note (`badbadf1`) | No promise gives progress while every relay lies. One relay now forges those too |
+| A copy waits a second after its receiver's reboot (`78630620`) | Its check of the order is untouched. With 1 ms, three seeds of 835 were refused |
+| A finished run may take 300 bytes (`256e6dc7`), and a key is replaced 400 times | Costs of signing |
+| `6e7d207c`, `39952f78`, `16fc94c2`, `18f5b0d0` | As strict, or stricter |
+
+Two proofs failed, on a denied note in a job of several sites, and on DiLoCo's returning sites. Both are now [open bugs](untested.md).

@@ -15,7 +15,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | Each relay that is added is a bad disk | [Any number may be added](bugs/added-relays-fork-a-run.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
-| A relay can speak for the others | [It speaks for itself alone](bugs/relay-hides-a-run.md) |
+| A relay can speak for the others | [It speaks for itself alone](bugs/relay-hides-a-run.md), of a run that had no founder of 0.2.0 |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
 | Under PyTorch: no reentrant checkpoints, and no `wait_all` in a pass | [Both work](bugs/rules-for-pytorch-scripts.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
@@ -50,17 +50,15 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
   It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every disk and every relay's memory that had their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) is lost.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **DiLoCo's returning sites stop if every member is lost before their first sync, and a scheduler that they step themselves is not at the iteration.** One step in their first iteration may be the one that they had missed, or that iteration's own with one still missing.
-  A member that comes back has jumped too, unless it has a checkpoint of that very round, so to wait would seldom tell. `schedule=` avoids it.
 - **Founders that all share no state are not compared.** Braid sees the same as in an elastic job that has none, and to wait or refuse would stop that job.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A relay that denies what it has stored can give a run two histories, where a job must go on by its word alone.** No signature can show that nothing was signed. In each case run 1 has only crashes, whose processes never return, so a wait would not end, and a refusal would lose a job whose state is whole.
-  Nothing that is written helps, since the liar's is the only disk that both sides reach. The last two cases have had no independent reader. [Larger panels](bugs/relay-denies-its-vote.md) are a known issue.
+  Nothing that is written helps, since the liar's is the only disk that both sides reach. [Larger panels, and the notes of a job on several sites,](bugs/relay-denies-its-vote.md) are a known issue.
   - *A job on one site* hears one of its relays, which has never restarted, say that it has no fence. In run 1 that is true, and the others have died. In run 2 they are cut off, founders have fenced them all, and it lies.
   - *Of a panel of three,* one is silent, and one says that it has accepted nothing. In run 1 the first has died. In run 2 both accepted a successor, and the second lies.
-  - *In a cluster of three relays,* founders hear two say that the name has no run. In run 1 the third has died. In run 2 it is cut off, it and the liar granted a claim, and the other never heard of that.
-  - *Most first hosts have restarted,* and every voter of their sites says that it has no note of a commit. In run 1 there was none. In run 2 a first host heard only the liar, as a site with one live relay does, and committed on its word.
+  - *In a cluster of three relays,* founders hear two say that the name has no run. In run 1 the third has died. In run 2 it is cut off, it and the liar granted a claim, and the other never heard of that. A launch has no state to lose, but to wait for all three would break promise 3.
+  - *The first host of a job on one site has restarted,* and its one live relay says that it has no note of a commit. In run 1 there was none. In run 2 that host committed on the liar's word.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 These follow from [keeping views and names at the relays](names.md).

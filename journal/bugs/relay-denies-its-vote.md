@@ -9,4 +9,6 @@
 **Open.** For a panel of three this is [beyond any fix](../limits.md#beyond-any-fix). A larger one could always doubt its heaviest voter. That has not been built.
 An elastic job on five sites of one relay would then wait for good once two sites had died, and one on three sites of three relays once a site and a relay had. Promise 3 has both go on, and those are ordinary faults, while this takes a stolen key.
 
+A liar can also deny the only note of a commit, once most first hosts have restarted. A job on several sites could wait for notes at two, at a wide-area round trip for each step. That has no test, and has not been tried.
+
 **Test.** `TestAVoterThatDeniesItsVoteCannotHaveTwoSuccessorsChosen`, which is expected to fail.

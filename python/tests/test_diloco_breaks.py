@@ -68,8 +68,9 @@ def test_without_it_every_site_is_warned(sites, how, last, then):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
-def test_without_it_sites_have_one_model_or_an_error(sites):
-    sites.launch(leaving, wrap=ddp, how="loader first", last=COUNT - 1, then="")
+@pytest.mark.parametrize("how, last", [("break", LAST), ("exception", LAST), ("kept zip", LAST), ("loader first", COUNT - 1)])
+def test_without_it_sites_have_one_model_or_an_error(sites, how, last):
+    sites.launch(leaving, wrap=ddp, how=how, last=last, then="")
     assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
 
 

@@ -29,6 +29,7 @@ func dismissed(twins [2]twin) (told [2]bool) {
 	for i, process := range both {
 		number := twins[i].born/access.IdlePeriod + 1
 		process.Access.FirstBulletin = wire.Serial{Life: 1 + twins[i].lead, Number: uint64(number)}
+		process.leaps.note(clockSteady, clockSteady, 0)
 		process.Access.FirstAt = start.Add(number * access.IdlePeriod)
 	}
 	p, now := judge.peer(both[0].Self()), start.Add(30*time.Second)
@@ -41,6 +42,9 @@ func dismissed(twins [2]twin) (told [2]bool) {
 				sent = sent.Add(-twins[i].frozen)
 			}
 			from.awake -= twins[i].frozen
+			if leap, age := twins[i].leap, sent.Sub(from.born); leap > 0 {
+				from.leaps.note(age+leap, age, leap)
+			}
 			hello := from.writeHello(sent.Add(twins[i].leap), from.peer(judge.Self()), p.challenge, false, 0)
 			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
 		}
@@ -72,7 +76,8 @@ func TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed(t *testi
 }
 
 func outliveALeap(t *testing.T, lead uint64) {
-	if dismissed([2]twin{{}, {born: 10 * time.Second, leap: time.Minute, lead: lead}})[1] {
+	successor := twin{born: 10 * time.Second, leap: time.Minute, lead: lead}
+	if dismissed([2]twin{{}, successor}) != [2]bool{true, false} || dismissed([2]twin{successor, {}}) != [2]bool{false, true} {
 		t.Error("the successor is dismissed")
 	}
 }

@@ -14,5 +14,8 @@ two processes alike. It costs 17 bytes in a hello, and about 12 in a bulletin. N
 
 **Left.** Ages still decide if the two first heard different leads, or one heard none in its first second. Then, over a round trip that is longer than the gap between their ages, and with a gap of over half a second, the believed process still wins.
 And both can still be told to stop. In seed 5050284 on 46280149 they started 264 ms apart, and their only peer was itself two processes in turn. We infer that each of those chose differently. No step was wrong.
+Under one lead, the newer alone is stopped if the older heard its first bulletin later, which takes two starts within a second.
+
+Dating each process anew by every later lead's clock was weighed, and not built. A leap of that clock would then make a process that had been cut off seem the younger, which ages get right.
 
 **Test.** `TestARivalIsNotDismissedByItsAnswerToAnOldChallenge` in `internal/host/transport`. `TestPeersDismissTheSameOfTwoProcessesWhateverTheirDelays` and `TestOnlyTheOlderOfTwoProcessesIsDismissed`. `TestPeersDismissTheSameOfTwoProcessesThatStartedUnderDifferentLeads` shows what is left, and is expected to fail. A tie that is broken by incarnation would only move the age at which peers differ.

@@ -8,6 +8,11 @@
 
 **Fix.** Peers go by [the first bulletin that each process heard](both-processes-are-dismissed.md), in which no clock has a part.
 
-**Open.** Bulletins are numbered within one life of one lead, so ages still decide between processes that started under different ones. Carrying the numbers on from lead to lead was weighed and dropped: a lead that was paused would give lower ones later.
+**Second fix.** Bulletins are numbered within one life of one lead, so ages still decide between processes that started under different ones. If one is the older only by time in which it was not awake,
+a peer now dismisses neither for two seconds. By then a process knows whether its clock has leapt.
 
-**Test.** `TestASuccessorWhoseClockHasJustLeaptIsNotDismissed`. `TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed` is expected to fail.
+**Cost.** A process that was frozen for most of its life is dismissed up to two seconds later.
+
+**Tried,** on paper. Carrying the numbers on from lead to lead: a lead that was paused would give lower ones later. Taking the process that has heard both leads for the older: after a split LAN, that is the successor.
+
+**Test.** `TestASuccessorWhoseClockHasJustLeaptIsNotDismissed` and `TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed`.

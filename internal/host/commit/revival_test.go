@@ -144,3 +144,14 @@ func TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun(t *testing.T) {
 	c.drawLevel(third)
 	c.until("it has a seat", func() bool { _, seated := c.at(2, 0).View(); return seated })
 }
+
+func TestAHostWhoseDelegateIsSilentMayJoinTheRunThatFencedIts(t *testing.T) {
+	c := newClub(t, 2)
+	c.cut[c.roster[1][0]] = true
+	c.run(time.Second)
+	c.relays.answer(0, panel.Question{Ticket: panel.Ticket{Run: c.at(0, 0).views.run, Verb: panel.Fence}})
+	c.until("it stops", func() bool { return c.at(1, 1).Err() != nil })
+	if err := c.at(1, 1).Err(); err != ErrSecond {
+		t.Errorf("it has no successor, and is told %v", err)
+	}
+}

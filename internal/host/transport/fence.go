@@ -117,6 +117,8 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime,
 	case dated:
 		p.dismiss(other)
 		return false
+	case (its.most > present.most) != (its.least > present.least) && now.Sub(p.contest.began) < contestTime: // a pause may yet prove a leap: see clockSteady
+		return false
 	case (p.contest.rivalOlder - p.contest.believedOlder).Abs() < usualDelay: // one hello of each cannot tell, and every peer must choose alike
 		if now.Sub(p.contest.began) < contestTime {
 			return false

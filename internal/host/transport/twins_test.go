@@ -71,7 +71,6 @@ func dismissAlike(t *testing.T, lead uint64) {
 func TestASuccessorWhoseClockHasJustLeaptIsNotDismissed(t *testing.T) { outliveALeap(t, 0) }
 
 func TestASuccessorUnderAnotherLeadWhoseClockHasJustLeaptIsNotDismissed(t *testing.T) {
-	known.Issue(t, "leapt-clock-passes-for-older", "the successor is dismissed")
 	outliveALeap(t, 1)
 }
 

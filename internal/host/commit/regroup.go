@@ -175,13 +175,13 @@ func (e *Elastic) follow(n *notice) {
 // heedFence stops this host if another run has taken the name. One that has no seat, or has lost its delegate, may join that instead.
 // But another process may be running as this host, which only the other hosts can say. So they get time to answer first.
 func (e *Elastic) heedFence() {
-	headless := e.delegate == nil && !e.post.hears(e.post.locals[0])
+	head := e.post.locals[0]
 	switch {
 	case !e.views.fenced || e.failure != healthy:
-	case e.orphaned && !headless: // it is a revival's, which may take any time
+	case e.orphaned && (head == nil || e.post.hears(head)): // it is a revival's, which may take any time
 		e.views.fencedAt, e.views.reachedAt = time.Time{}, time.Time{}
 	case e.own.voted && e.decided == e.Next() && !e.views.heardOut(e.post.now, e.cfg.Reading):
-	case e.standing.seat == 0 || e.site.team != e.standing.seat || headless:
+	case e.standing.seat == 0 || e.site.team != e.standing.seat || (head != nil && head.latest != nil && head.latest.team != e.standing.seat):
 		now := e.post.now
 		if slices.ContainsFunc(e.record.seats, func(s Seat) bool { return !e.cfg.Cluster.Reaches(s.Site()) }) {
 			e.views.reachedAt = now

@@ -145,13 +145,19 @@ func TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun(t *testing.T) {
 	c.until("it has a seat", func() bool { _, seated := c.at(2, 0).View(); return seated })
 }
 
-func TestAHostWhoseDelegateIsSilentMayJoinTheRunThatFencedIts(t *testing.T) {
+func TestAHostWhoseNewDelegateIsInNoJobMayJoinTheNextRun(t *testing.T) {
 	c := newClub(t, 2)
+	survivor := c.at(1, 1)
+	c.drops = func(from, to mesh.Host) bool { return from.Site != to.Site }
 	c.cut[c.roster[1][0]] = true
+	c.run(2 * time.Second)
+	clear(c.cut)
+	c.start(1)
+	c.hosts[c.roster[1][1]] = survivor
 	c.run(time.Second)
-	c.relays.answer(0, panel.Question{Ticket: panel.Ticket{Run: c.at(0, 0).views.run, Verb: panel.Fence}})
-	c.until("it stops", func() bool { return c.at(1, 1).Err() != nil })
-	if err := c.at(1, 1).Err(); err != ErrSecond {
+	survivor.views.fenced = true // as a host of another site may tell it
+	c.until("it stops", func() bool { return survivor.Err() != nil })
+	if err := survivor.Err(); err != ErrSecond {
 		t.Errorf("it has no successor, and is told %v", err)
 	}
 }

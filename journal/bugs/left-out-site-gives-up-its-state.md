@@ -29,9 +29,10 @@ Letting a left-out site propose to the old panel was weighed and dropped. Moves 
 
 - *The panel had moved.* A view that drops a panel [now carries its commits](commit-lost-with-a-dropped-panel.md), so the notes of the panels that are left will do. A site that has missed a move reads those too.
 - *A part was only at a host that had voted.* It can be told *excluded* only once the old run is fenced, and that waited for a site to be level. Its site now fences the run first, if that part is needed.
+  The first form also ended the run, and made that site the heir. An independent check then lost the job by pausing or restarting that first host, and stalled it by keeping one of its hosts down. Any site can follow a run that is only fenced.
 - *The founding site lost a host after it had ended the old run.* Its next attempt now follows its last, which it must be the one to fence.
 
-Hosts also stopped three seconds after they had heard of the fence, though the revival was only waiting for a relay. They now wait with it. This costs one field in the notice.
+Hosts also stopped three seconds after they had heard of the fence, though the revival was only waiting for a relay. They now wait with it.
 
 **Open.** The job is lost if the founding site's first host dies between ending the old run and beginning the new one. Relays keep only the id of an ended run, so nobody else can tell that from a revival that has committed and closed.
 

@@ -8,4 +8,6 @@
 
 **Fix.** A new one does too, once a member says that none is whole.
 
-**Test.** `TestASiteIsMendedWhoseFirstHostIsNew`.
+A second check found two more such waits. A first host that had withdrawn kept its seat, and now gives that up when it is called. And the last first host of three never found its own host missing, since it heard no majority; new first hosts now count for that.
+
+**Test.** `TestASiteIsMendedWhoseFirstHostIsNew`, `TestASiteIsMendedWhoseFirstHostHasWithdrawn` and `TestMostSitesAreMendedBesideOneThatLacksAHost`.

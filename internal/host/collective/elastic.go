@@ -46,7 +46,7 @@ type membership struct {
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, Founding: j.cfg.Founding,
-		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(),
+		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Groups: j.cfg.Groups,
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {
 		if old.id == j.id && old.elastic != nil && old.elastic.ledger.Knows() {

@@ -58,7 +58,7 @@ func (d *delegate) assembly() *assembly {
 // able to talk, though restarts have left too few of them with their seats to decide anything.
 func (d *delegate) giveUp(a *assembly) mesh.SiteSet {
 	p := d.host.post
-	if a.enough(a.audible) || !a.quorum(a.audible|(a.gone&a.where(func(m attendee) bool { return p.speaker(m.seat.Site()) != nil }))) {
+	if a.enough(a.audible) || !d.hearsMostSites(a) {
 		d.outnumberedAt = time.Time{}
 		return 0
 	}
@@ -67,6 +67,11 @@ func (d *delegate) giveUp(a *assembly) mesh.SiteSet {
 		c := p.remote(m.seat.Hosts[0])
 		return c != nil && a.now.Sub(later(c.heard, since)) >= keepTime
 	})
+}
+
+// hearsMostSites counts those too whose delegates have restarted.
+func (d *delegate) hearsMostSites(a *assembly) bool {
+	return a.quorum(a.audible | (a.gone & a.where(func(m attendee) bool { return d.host.post.speaker(m.seat.Site()) != nil })))
 }
 
 // enough reports whether these members may go on without the rest. Half may only if some member has gone:

@@ -75,8 +75,7 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, v.secret, later) {
 		return true
 	}
-	reviving := e.standing.seat == 0 && ((d.revival.founding != nil && !d.revival.failed) || d.hearsOfRevival())
-	if (v.fenced && !reviving) || e.failure != healthy {
+	if (v.fenced && !d.outlastsFence()) || e.failure != healthy {
 		e.orphaned, d.site.orphaned = false, false
 		return false
 	}
@@ -93,12 +92,12 @@ func (d *delegate) work() bool {
 	}
 	d.sumUpWounds(a)
 	if !seated {
-		if hopeful, revived := d.tendOrphan(a); hopeful {
+		if hopeful, revived := d.tendOrphan(a); hopeful || v.fenced {
 			d.hopelessAt = time.Time{}
 			return revived
 		}
 	}
-	if seated && (d.abdicates(a) || d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
+	if seated && (d.abdicates(a) || d.stepsAside() || d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
 		return true
 	}
 	d.judgeLoss(a)
@@ -266,7 +265,7 @@ func (d *delegate) noteSilence(a *assembly) {
 	if a.now.Sub(d.inTouchAt) >= p.cfg.quietTime() {
 		d.inTouchSince, d.grace.enoughAt = a.now, time.Time{}
 	}
-	if a.enough(a.audible) {
+	if a.enough(a.audible) || d.hearsMostSites(a) {
 		d.inTouchAt = a.now
 	}
 	if !d.openedAt.IsZero() {

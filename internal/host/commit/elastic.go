@@ -21,6 +21,7 @@ type ElasticConfig struct {
 	Config
 	MinSites int
 	Weight   int // this site's
+	Groups   int // how many the job has, or zero
 	// ExcludeLate has the members leave out a site whose caller has made them miss a deadline: see assembly.overdue.
 	ExcludeLate bool
 	// Grace, if not zero, is how long a step waits for a site once MinSites are in it: see grace.go.

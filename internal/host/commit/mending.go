@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -107,13 +108,13 @@ func (d *delegate) mendable(a *assembly) bool {
 func (e *Elastic) NoteGroup(group uint32) { e.groups = max(e.groups, uint64(group)+1) }
 
 // everyGroup reports whether something is true of all. They are dealt to each site's hosts in turn, until all come round together.
-// Each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
+// Unless their number was given, each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
 func (e *Elastic) everyGroup(sites [][]mesh.Host, match func(group int) bool) bool {
 	groups := int(min(e.groups, maxDealt))
 	for _, hosts := range sites {
 		groups = max(groups, len(hosts))
 	}
-	for group := range groups {
+	for group := range min(groups, cmp.Or(e.cfg.Groups, groups)) {
 		if group > 0 && !slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return group%len(hosts) != 0 }) {
 			break
 		}
@@ -156,13 +157,28 @@ func (d *delegate) sumUpMending() {
 func (d *delegate) mendsItsSite() bool {
 	e := d.host
 	seat, seated := e.record.seatOf(e.cfg.Self.Site)
-	called := slices.ContainsFunc(e.post.remotes, func(c *contact) bool {
-		return e.post.hears(c) && c.latest.record.job == e.record.job && c.latest.wounds.mending
-	})
-	if !seated || !called || !slices.ContainsFunc(d.hosts(), func(c *contact) bool { return keepsSeat(c, seat.id) }) {
+	if !seated || !d.calledToMend() || !slices.ContainsFunc(d.hosts(), func(c *contact) bool { return keepsSeat(c, seat.id) }) {
 		return false
 	}
 	d.offerToMend(mend{seat: seat.id}, []standing{e.standing})
+	return true
+}
+
+func (d *delegate) calledToMend() bool {
+	p := d.host.post
+	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		return p.hears(c) && c.latest.record.job == p.record.job && c.latest.wounds.mending
+	})
+}
+
+// stepsAside gives up the seat of a delegate that has lost the state, so that it can be mended as one that has restarted is.
+func (d *delegate) stepsAside() bool {
+	e := d.host
+	if e.standing.health != resigned || e.own.voted || e.post.leaving || !d.calledToMend() ||
+		!slices.ContainsFunc(d.hosts(), func(c *contact) bool { return keepsSeat(c, e.standing.seat) }) {
+		return false
+	}
+	e.giveUpSeat()
 	return true
 }
 

@@ -85,7 +85,6 @@ type news struct {
 
 	orphaned  bool `since:"3"` // from a delegate: see revival.go
 	abdicated bool `since:"3"` // likewise
-	urgent    bool `since:"3"` // likewise
 }
 
 // decodeNotice parses a notice. The result does not refer to b.

@@ -178,7 +178,7 @@ func (e *Elastic) heedFence() {
 	head := e.post.locals[0]
 	switch {
 	case !e.views.fenced || e.failure != healthy:
-	case e.orphaned && (head == nil || e.post.hears(head)): // it is a revival's, which may take any time
+	case e.orphaned: // it is a revival's, which may take any time
 		e.views.fencedAt, e.views.reachedAt = time.Time{}, time.Time{}
 	case e.own.voted && e.decided == e.Next() && !e.views.heardOut(e.post.now, e.cfg.Reading):
 	case e.standing.seat == 0 || e.site.team != e.standing.seat || (head != nil && head.latest != nil && head.latest.team != e.standing.seat):

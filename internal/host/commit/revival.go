@@ -14,14 +14,15 @@ import (
 // Nobody is left who may propose a view. So the members' other hosts put their parts in reserve too, every site catches up from the
 // reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
 // fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
-// A host that has voted can be excluded only then. If its part is needed, its site stops the old run before it is level.
+// A host that has voted can be excluded only then. If its part is needed, its site fences the old run at once, and leaves the rest to the heir.
 
 // revival is a delegate's part in that, in one round.
 type revival struct {
 	readyAt   time.Time // since when its site has been level
 	founding  *naming.Founding
+	fencing   bool // that founding only fences
 	failed    bool
-	abdicated bool // the open step cannot commit: it gave up its seat without voting, or an heir has stopped the run
+	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
 	urgent    bool // some part is only at hosts of its site that are in doubt
 }
 
@@ -95,7 +96,11 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 		d.site.word = f.Word()
 	}
 	e.orphaned = d.site.orphaned || (told && hopeful)
-	if !d.site.orphaned || !d.mayFound(&d.site) {
+	if r := &d.revival; d.site.orphaned && (r.fencing || (r.urgent && r.founding == nil)) {
+		d.endDoubts()
+		return true, false
+	}
+	if !d.site.orphaned || !d.isLevel(&d.site) {
 		d.revival.readyAt = time.Time{}
 		return hopeful, false
 	}
@@ -110,20 +115,18 @@ func (d *delegate) reviewDoubts(a *assembly) {
 	}
 	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated })
 	r.urgent = !r.abdicated && slices.ContainsFunc(d.hosts(), d.doubts) && (r.urgent || !d.stateSurvives())
-	d.site.abdicated, d.site.urgent = r.abdicated, r.urgent
+	d.site.abdicated = r.abdicated
 }
-
-func (d *delegate) mayFound(n *news) bool { return n.urgent || d.isLevel(n) }
 
 func (d *delegate) isLevel(n *news) bool {
 	return n.offer.id != 0 && n.offer.mends.seat == 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
 }
 
-// isHeir reports whether this site, which may, is the one to found the next run. Two that tried at once might end each other's.
+// isHeir reports whether this site, which is level, is the one to found the next run. Two that tried at once might end each other's.
 func (d *delegate) isHeir() bool {
 	p := d.host.post
 	goesFirst := func(c *contact) bool {
-		return p.hears(c) && c.latest.orphaned && d.mayFound(&c.latest.news) && c.host.Site < p.cfg.Self.Site
+		return p.hears(c) && c.latest.orphaned && d.isLevel(&c.latest.news) && c.host.Site < p.cfg.Self.Site
 	}
 	rival := func(c *contact) bool { return goesFirst(c) && c.latest.revives() }
 	if f := d.revival.founding; f != nil && f.Word().Stage == 0 && f.LastViews() == nil && slices.ContainsFunc(p.remotes, rival) { // they began on two sides of a partition
@@ -139,30 +142,63 @@ func (d *delegate) revive(a *assembly) bool {
 	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.presentSeat()})
 	next.kept = 0
 	if r.founding == nil {
-		e.cfg.runs++ // or it would take the answers to an earlier founding for its own
-		r.founding = naming.NewFounding(e.cfg.naming(asFounder), next.delegates, func(h mesh.Host) bool {
-			seat, ok := e.record.seatOf(h.Site)
-			c := e.post.remote(h)
-			gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
-			return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
-		})
-		r.founding.Follow(e.views.run)
+		d.beginFounding(next.delegates)
 	}
 	founding := r.founding
 	if !d.leftAsKnown(founding.Running()) {
 		return false
 	}
 	run, whole, done := founding.Advance(a.now, e.cfg.marked(next.draft()), make([]naming.Word, 1))
-	d.site.word, d.awaited, r.failed = founding.Word(), e.cfg.faultOf(founding.Wait()), founding.Replaced()
-	if r.failed || founding.LastViews() == nil || !d.leftAsKnown(founding.LastViews()) {
-		return false
-	}
-	r.abdicated = true
-	if !done || !d.isLevel(&d.site) || !e.learn(run, e.views.secret, whole) {
+	d.site.word = founding.Word()
+	if !d.hasStoppedRun() || !done || !e.learn(run, e.views.secret, whole) {
 		return false
 	}
 	e.views.keeper.Inherit(founding)
 	return true
+}
+
+// endDoubts fences the run, so that the hosts that have voted can be excluded.
+func (d *delegate) endDoubts() {
+	e, r := d.host, &d.revival
+	if !r.fencing {
+		r.fencing = true
+		d.beginFounding(e.record.delegates)
+	}
+	if !d.leftAsKnown(r.founding.Running()) {
+		return
+	}
+	r.founding.Fence(e.post.now)
+	if d.hasStoppedRun() {
+		r.founding, r.fencing = nil, false
+	}
+}
+
+func (d *delegate) beginFounding(firsts []mesh.Host) {
+	e := d.host
+	e.cfg.runs++ // or it would take the answers to an earlier founding for its own
+	d.revival.founding = naming.NewFounding(e.cfg.naming(asFounder), firsts, func(h mesh.Host) bool {
+		seat, ok := e.record.seatOf(h.Site)
+		c := e.post.remote(h)
+		gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
+		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
+	})
+	d.revival.founding.Follow(e.views.run)
+}
+
+// hasStoppedRun reports whether that founding has fenced the old run, with no commit that this host does not know of.
+func (d *delegate) hasStoppedRun() bool {
+	r := &d.revival
+	d.awaited, r.failed = d.host.cfg.faultOf(r.founding.Wait()), r.founding.Replaced()
+	stopped := !r.failed && r.founding.LastViews() != nil && d.leftAsKnown(r.founding.LastViews())
+	r.abdicated = r.abdicated || stopped
+	return stopped
+}
+
+// outlastsFence reports whether a fence is no reason for this delegate to stop: the job is being revived, or still can be.
+func (d *delegate) outlastsFence() bool {
+	e, r, a := d.host, &d.revival, d.assembly()
+	open := r.founding != nil || (a.gone == a.all && !e.views.keeper.Ended())
+	return e.standing.seat == 0 && ((open && !r.failed) || d.hearsOfRevival())
 }
 
 // leftAsKnown reports whether some views that relays have are known to have decided nothing that a revival would undo. If one may have, that fails.

@@ -26,6 +26,7 @@ type ending struct {
 	told       attendance         // those that know it to be over
 	saved      map[relay][]uint64 // the copies of those whose fences are on their disks
 	holds      map[relay]hold
+	onlyFence  bool // it leaves the end to others
 	done       bool
 	fenced     bool // and not because others had ended it
 
@@ -106,6 +107,8 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 	switch {
 	case r.Standing == panel.Closed:
 		e.ask(sites, panel.Close, r.Run, panel.Question{})
+	case e.onlyFence && r.Standing != panel.Ended && !wait.Exists():
+		return wait
 	case r.Standing == panel.Ended || !wait.Exists():
 		e.ask(sites|e.cfg.everySite(), panel.End, r.Run, panel.Question{}) // a relay that loses its fence may learn it again from any
 	default:

@@ -29,6 +29,29 @@ func (f *Founding) Follow(run panel.RunID) { f.cfg.heir, f.legacy.forerunner = t
 // LastViews returns those in which the run that it follows may have been, once it has stopped that.
 func (f *Founding) LastViews() []panel.View { return f.legacy.views }
 
+// Fence is Advance for a delegate that only needs LastViews. Any heir may still follow the run.
+func (f *Founding) Fence(now time.Time) {
+	l := &f.legacy
+	if f.endings == nil {
+		if answered, vacant := f.Search(now); !answered || !vacant {
+			return
+		}
+		known, found := f.search.found[l.forerunner]
+		if !found {
+			l.forfeit = true
+			return
+		}
+		f.endings = map[panel.RunID]*ending{l.forerunner: newEnding(&f.cfg, f.newAsker(), known)}
+	}
+	e := f.endings[l.forerunner]
+	e.onlyFence = true
+	f.wait = e.advance(now, mesh.SetOf(f.cfg.site()))
+	f.due, l.forfeit = e.due, e.done
+	if !f.wait.Exists() {
+		l.views = e.views()
+	}
+}
+
 // endAsHeir reports whether the forerunner and all other runs have ended.
 func (f *Founding) endAsHeir(now time.Time, found []panel.RunID, founders mesh.SiteSet, words []Word) bool {
 	l := &f.legacy

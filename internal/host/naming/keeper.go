@@ -118,6 +118,9 @@ func (k *Keeper) Passed() bool {
 // Replaced reports whether founders have taken the run's name.
 func (k *Keeper) Replaced() bool { return k.standing == panel.Fenced || k.standing == panel.Ended }
 
+// Ended reports whether they have done more than fence it.
+func (k *Keeper) Ended() bool { return k.standing == panel.Ended }
+
 // Closed reports whether the run's own hosts have ended it.
 func (k *Keeper) Closed() bool { return k.standing == panel.Closed }
 

@@ -123,16 +123,68 @@ func TestALateSiteThatGivesUpItsStepKeepsAReserve(t *testing.T) {
 }
 
 func TestAJobIsRevivedFromAHostThatHasVoted(t *testing.T) {
+	for name, then := range map[string]func(*script, *elasticJob){
+		"with no more faults":     func(*script, *elasticJob) {},
+		"its first host restarts": func(s *script, _ *elasticJob) { s.restartAll(s.hostAt[0][0]) },
+		"its first host pauses": func(s *script, _ *elasticJob) {
+			s.pause(s.hostAt[0][0])
+			s.wait(8 * time.Second)
+			s.resume(s.hostAt[0][0])
+		},
+		"its site lacks a host": func(s *script, j *elasticJob) { s.commitsAmong(j, mesh.SetOf(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := begin(t, cluster(2, 2, 3))
+			j := s.trainElastic(1, 1<<20, 10*time.Second)
+			s.wait(time.Second)
+			s.leaveOut(j, s.hostAt[1][1])
+			s.kill(s.hostAt[0][0])
+			s.kill(s.hostAt[0][2])
+			voter := j.trainers[s.hostAt[0][1]]
+			s.until("the other host has voted", func() bool { return voter.attempt != nil && voter.attempt.step.Sealed() })
+			s.wait(time.Second)
+			s.start(s.hostAt[0][0])
+			s.until("it is excluded", voter.elastic.Behind)
+			then(s, j)
+			s.start(s.hostAt[0][2])
+			s.outlives(j)
+		})
+	}
+}
+
+func TestMostSitesAreMendedBesideOneThatLacksAHost(t *testing.T) {
 	t.Parallel()
-	s := begin(t, cluster(2, 2, 2))
-	j := s.trainElastic(1, 1000, 10*time.Second)
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	s.kill(s.hostAt[2][1])
+	s.restartAll(s.hostAt[0][0], s.hostAt[1][0])
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	s.start(s.hostAt[2][1])
+	s.outlives(j)
+}
+
+func TestASiteIsMendedWhoseFirstHostHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 1, 2))
+	j := s.trainElastic(1, 1000, 5*time.Second)
 	s.wait(time.Second)
-	s.leaveOut(j, s.hostAt[1][1])
-	s.kill(s.hostAt[0][0])
-	voter := j.trainers[s.hostAt[0][1]]
-	s.until("the other host has voted", func() bool { return voter.attempt != nil && voter.attempt.step.Sealed() })
-	s.wait(time.Second)
-	s.start(s.hostAt[0][0])
+	s.kill(s.hostAt[1][1])
+	j.withdrawAt(s.hostAt[0][0])
+	s.commitsAmong(j, mesh.SetOf(0))
+	s.start(s.hostAt[1][1])
+	s.outlives(j)
+}
+
+func TestAJobIsNotLostWithAHostThatHasNoGroup(t *testing.T) {
+	t.Parallel()
+	shape := cluster(2, 1, 2)
+	shape.hosts[1]++
+	s := begin(t, shape)
+	cfg := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1}, MinSites: 1, Groups: 2}
+	j := s.addElasticJob(cfg, training{groups: 2, compute: time.Second, work: func(uint64, uint32) []collective.Spec { return nil }}, 2, 100)
+	s.commitsAmong(j, s.everySite())
+	s.restartAll(s.hostAt[0][0], s.hostAt[1][2])
 	s.outlives(j)
 }
 

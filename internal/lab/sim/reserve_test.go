@@ -124,3 +124,15 @@ func TestTwoSitesThatBeginARevivalApartEndNeitherTheJobNorEachOther(t *testing.T
 	s.partition(mesh.SetOf(0), false)
 	s.outlives(j)
 }
+
+func TestAJobIsRevivedFromAHostWhoseFirstHostStaysAway(t *testing.T) {
+	known.Issue(t, "revival-waits-for-a-first-host", "it never came about that a step commits")
+	s := begin(t, cluster(2, 2, 2))
+	j := s.trainElastic(1, 1000, 20*time.Second)
+	s.wait(time.Second)
+	s.leaveOut(j, s.hostAt[1][1])
+	s.pause(s.hostAt[0][1])
+	s.endSeen(s.hostAt[0][0])
+	s.resume(s.hostAt[0][1])
+	s.commitsAmong(j, mesh.SetOf(1))
+}

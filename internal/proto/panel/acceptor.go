@@ -28,6 +28,7 @@ type Acceptor struct {
 	storage  Storage
 	rand     *rand.Rand
 	examiner examiner // of what it pulls
+	shelf    shelf
 	gone     []Process
 	synced   bool    // in this life: until then, what is read may have been written by the last and never synced
 	fault    error   // why the disk cannot be written
@@ -54,7 +55,7 @@ func (a *Acceptor) HostEnded(p Process) {
 func (a *Acceptor) Sync() {
 	a.fail(a.transact(func(tx Tx) {
 		a.unsaved.saveTo(tx)
-		x := index{tx, a.self.Site}
+		x := index{tx: tx}
 		x.setPulled(x.pulled()) // so that there is something to write
 	}))
 	a.synced = true
@@ -76,10 +77,14 @@ func (a *Acceptor) update(do func(index)) {
 		a.Sync()
 	}
 	if a.fault == nil {
-		a.fail(a.transact(func(tx Tx) { do(index{tx, a.self.Site}) }))
+		found := a.shelf
+		a.fail(a.transact(func(tx Tx) { do(a.index(tx)) }))
+		if a.fault != nil {
+			a.shelf = found // all that it read is void
+		}
 	}
 	if a.fault != nil {
-		_ = a.transact(func(tx Tx) { do(index{overlay{tx, a.unsaved}, a.self.Site}) }) // it writes nothing, so cannot fail
+		_ = a.transact(func(tx Tx) { do(a.index(overlay{tx, a.unsaved})) }) // it writes nothing, so cannot fail
 	}
 }
 

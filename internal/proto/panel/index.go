@@ -17,7 +17,7 @@ import (
 // Users' disks have this: to change it, raise the format in package runstore, and go on reading the old.
 const (
 	keyPulled      = "p" // a mesh.SiteSet: see Answer.Pulled
-	keyEnds        = "e" // a number: see Pull.Ends
+	keyEnds        = "e" // a number: see Pull.Ends; it counts shelved runs too
 	keyWills       = "w" // a list of mesh.Will
 	keyOldWill     = "o" // commits, seal: a mesh.Will
 	keyUnmet       = "u" // a list of Address: see elders.go
@@ -49,8 +49,9 @@ type lastWord struct {
 
 // index reads and writes runs in one transaction, at a relay of one site.
 type index struct {
-	tx   Tx
-	site mesh.Site
+	tx    Tx
+	site  mesh.Site
+	shelf shelf
 }
 
 func (id RunID) key() string { return string(id[:]) }
@@ -80,8 +81,20 @@ func (x index) onDisk(id RunID) bool {
 	return x.tx.Get(keyRun+id.key()) != nil
 }
 
-// decode passes over whatever a relay of protocol 2 has stored of a signed run. Nobody would believe that, and no host that signs has counted on it.
+// decode passes over a run that is shelved.
 func (x index) decode(id RunID, value []byte) entry {
+	if e := x.decodeWarranted(id, value); !x.shelf.holds(e) {
+		return e
+	}
+	return entry{Record: Record{Run: id}}
+}
+
+func (x index) shelved(id RunID) bool {
+	return len(x.shelf.signers) > 0 && x.shelf.holds(x.decodeWarranted(id, x.tx.Get(keyRun+id.key())))
+}
+
+// decodeWarranted passes over whatever a relay of protocol 2 has stored of a signed run. Nobody would believe that, and no host that signs has counted on it.
+func (x index) decodeWarranted(id RunID, value []byte) entry {
 	e := x.decodeValue(id, value)
 	if id.Signed() && e.Standing.Finished() {
 		last := setting[lastWord](x, keyLastWord+id.key())
@@ -111,7 +124,7 @@ func stored[T any](tx Tx, value []byte) T {
 	return v
 }
 
-// put replaces what get returned, and writes only if they differ. It reports false if the record is too large.
+// put replaces what get returned, and writes only if they differ. It reports false if the record is too large, or the run is shelved.
 func (x index) put(old, e entry) bool {
 	e.signed = e.Run.Signed()
 	key, value := keyRun+e.Run.key(), []byte{byte(e.Standing)}
@@ -120,7 +133,7 @@ func (x index) put(old, e entry) bool {
 	} else if e.Elastic {
 		value[0] |= wasElastic
 	}
-	if len(value) > MaxRecord {
+	if len(value) > MaxRecord || x.shelved(e.Run) {
 		return false
 	}
 	if e.signed && e.Standing.Finished() && e.Standing != old.Standing {
@@ -131,7 +144,7 @@ func (x index) put(old, e entry) bool {
 	}
 	x.tx.Put(key, value)
 	if e.Standing == Ended && old.Standing != Ended {
-		x.tx.Put(keyEnds, wire.Append(nil, wire.Newest, x.ends()+xxh3.Hash(e.Run[:])))
+		x.tx.Put(keyEnds, wire.Append(nil, wire.Newest, setting[uint64](x, keyEnds)+xxh3.Hash(e.Run[:])))
 	}
 	before, after := x.pointers(old), x.pointers(e)
 	for _, key := range before {
@@ -182,7 +195,7 @@ func setting[T any](x index, key string) (v T) {
 
 func (x index) pulled() mesh.SiteSet { return setting[mesh.SiteSet](x, keyPulled) }
 
-func (x index) ends() uint64 { return setting[uint64](x, keyEnds) }
+func (x index) ends() uint64 { return setting[uint64](x, keyEnds) - x.shelf.ends }
 
 func (x index) setPulled(sites mesh.SiteSet) {
 	x.tx.Put(keyPulled, wire.Append(nil, wire.Newest, sites))

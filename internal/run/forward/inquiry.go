@@ -73,6 +73,7 @@ func (q *inquiries) answer(ctx context.Context, stream *braid.Conn) {
 		}
 		answer := nothingMore
 		if program, ok := q.programs.Load(id); ok {
+			program.(*socket).askedAfter.Store(true)
 			answer = program.(*socket).standing()
 		}
 		_, _ = stream.Write(wire.Append(nil, wire.Newest, answer)) // the next read fails too

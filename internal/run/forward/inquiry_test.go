@@ -235,3 +235,29 @@ func TestASlowReaderThatWritesGetsAllThatAStoppedForwarderHadSent(t *testing.T) 
 		}
 	})
 }
+
+func TestAWriterThatNeverReadsIsResetOnceTheOtherSideHasGone(t *testing.T) {
+	for name, leave := range map[string]func(side){
+		"closed":  func(s side) { s.program.Close() },
+		"stopped": func(s side) { must(0, <-s.stop(context.Background())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, server := slowConnection(t)
+			client.narrow()
+			must(server.program.Write(make([]byte, 512<<10)))
+			server.program.CloseWrite()
+			leave(server)
+			var err error
+			for sent, piece := 0, make([]byte, 1<<20); err == nil; sent += len(piece) {
+				if sent > 16*mostDiscarded || (sent > mostDrained && name != "stopped") {
+					t.Fatalf("it has written %d bytes with no error", sent)
+				}
+				_, err = client.program.Write(piece)
+				time.Sleep(2 * time.Millisecond)
+			}
+			if err := client.Finish(t.Context()); (err != nil) != (name == "stopped") {
+				t.Errorf("its forwarder stopped with %v", err)
+			}
+		})
+	}
+}

@@ -46,6 +46,7 @@ type socket struct {
 	unwritable atomic.Bool
 	unreadable atomic.Bool
 	forsaken   atomic.Bool // a stopping forwarder, at either end, has found it open, and carries no more of it
+	askedAfter atomic.Bool // by the far forwarder, which does so only when it is stopping
 	draining   atomic.Bool
 	drained    int           // bytes, since then
 	starved    time.Duration // and how long reads have waited for them

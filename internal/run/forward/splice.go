@@ -21,6 +21,8 @@ const (
 	stallLimit = 3 * time.Second
 	// lookEvery is how often anything that is blocked looks at the rest of the connection.
 	lookEvery = 500 * time.Millisecond
+	// mostDiscarded is how much a forsaken program may write before it reads. It may never mean to.
+	mostDiscarded = 2 * mostDrained
 )
 
 var (
@@ -28,7 +30,8 @@ var (
 	errStopping = errors.New("the forwarder is stopping")
 	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
 	errStranded = errors.New("its program had closed, and the memory for such data was full")
-	errDropped  = errors.New("its program wrote and closed after the forwarder had begun to stop")
+	errDropped  = errors.New("its program wrote and closed after a forwarder had begun to stop")
+	errUnread   = errors.New("its program kept writing after a forwarder had begun to stop, and had not read what the other wrote")
 	errSilent   = errors.New("the other host did not answer, and its program may have closed with data unsent")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
@@ -132,9 +135,9 @@ func (s *splice) send() {
 	case err == nil:
 		s.programEnded.Store(true)
 		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
-	case s.socket.unreadable.Load():
+	case s.socket.unreadable.Load(), s.finishing.Err() == nil && !s.socket.askedAfter.Load():
 		s.fail(err)
-	default: // likewise, so the connection is broken only if that turns out to have no clean end
+	default: // a forwarder is stopping, so the connection is broken only if what the other program wrote has no clean end
 		s.refused, exhausted = err, s.inbox.open.Done()
 		s.socket.forsaken.Store(true)
 		s.seekEnd()
@@ -208,11 +211,15 @@ func (s *splice) unblock() {
 
 // discard drops what the program writes, until it ends or its socket is closed. The other program gets a reset in place of that.
 func (s *splice) discard() {
-	for err := os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+	for err := error(nil); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
 		s.socket.SetReadDeadline(time.Time{})
 		var n int64
-		n, err = io.Copy(io.Discard, s.socket.TCPConn)
+		n, err = io.CopyN(io.Discard, s.socket.TCPConn, copyBuffer)
 		s.discarded += n
+		if s.discarded > mostDiscarded && s.ctx.Err() == nil {
+			s.lose(errUnread)
+			s.fail(errUnread)
+		}
 	}
 }
 

@@ -39,7 +39,6 @@ type Folder struct {
 // Offer receives copies into some folders, until the result is closed. Copies that have begun then go on. It takes stream port 3.
 // With no folders, it tells senders at once that there are none.
 func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
-	var offers parcel.Offers
 	for n, f := range folders {
 		if strings.Trim(f.Name, ".") == "" || strings.Contains(f.Name, "/") || slices.ContainsFunc(folders[:n], func(other Folder) bool { return other.Name == f.Name }) {
 			return nil, fmt.Errorf("offer %q: give each folder a name of its own, with no slash", f.Name)
@@ -52,14 +51,13 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 			e.warnNotUndone(f.Path, err)
 		}
 		root.Close()
-		offers.Add(f.Path)
 	}
 	l, err := e.Listen(copyPort)
 	if err != nil {
 		return nil, err
 	}
 	folders = slices.Clone(folders)
-	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders, offers) })
+	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders) })
 	return l, nil
 }
 
@@ -67,7 +65,7 @@ func (e *Endpoint) warnNotUndone(folder string, err error) {
 	e.log.Warn("a copy that was cut short could not be undone", "folder", folder, "error", err)
 }
 
-func (e *Endpoint) serveCopy(t *talk, folders []Folder, offers parcel.Offers) {
+func (e *Endpoint) serveCopy(t *talk, folders []Folder) {
 	t.disk.Fault = diskFault
 	accepted := e.objects.starts.Now()
 	reporting, stop := context.WithCancel(e.closed)
@@ -88,7 +86,7 @@ func (e *Endpoint) serveCopy(t *talk, folders []Folder, offers parcel.Offers) {
 	}
 	t.arrival.Store(arrival)
 	ctx := t.heed(e.closed)
-	if err := t.receiveCopy(ctx, i, folders, offers); err != nil && !interrupted(ctx, err) {
+	if err := t.receiveCopy(ctx, i, folders); err != nil && !interrupted(ctx, err) {
 		t.say(report{Error: err.Error()})
 		e.log.Warn("a copy failed", "from", t.remote, "to", i.To, "error", err)
 		<-ctx.Done()
@@ -118,9 +116,9 @@ func openOffered(folders []Folder, name, site string) (*os.Root, error) {
 	return nil, fmt.Errorf("it offers %s no folder named %q, only %q", site, name, others)
 }
 
-func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder, offers parcel.Offers) error {
+func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) error {
 	name, within, _ := strings.Cut(i.To, "/")
-	var root, top *os.Root
+	var root *os.Root
 	var destination string
 	err := t.disk.Do(func() (err error) {
 		root, err = openOffered(folders, name, t.remote.Site)
@@ -128,17 +126,12 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder, 
 			return err
 		}
 		destination = parcel.Resolve(root, within)
-		top, err = offers.OpenOutermost(root)
-		if err != nil {
-			root.Close()
-		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	defer top.Close()
 	e := t.endpoint
 	t.disk.Warn = func(err error) { e.warnNotUndone(root.Name(), err) }
 	claiming, claimed := context.WithCancel(ctx)
@@ -152,7 +145,7 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder, 
 	t.ask(report{Holder: landing.Holder})
 	e.driver.Do(func(time.Time) { e.objects.landing[t] = destination })
 	defer e.driver.Do(func(time.Time) { delete(e.objects.landing, t) })
-	if err := landing.KeepOrder(top, t.arrival.Load()); err != nil {
+	if err := landing.KeepOrder(t.arrival.Load()); err != nil {
 		landing.Discard()
 		return err
 	}

@@ -7,7 +7,7 @@
 - **Cause:** A receiver ordered copies by when it first heard of them, and only in memory. After a restart it guessed from the files' identities.
 - **Fix:** A copy replaces another's file only if it is known to have been started later.
   Each report gives the receiver's clock, and its answer gives the copy's age. That bounds the start from both sides, and a delay only widens the bounds. The clock counts from the machine's boot, so it outlasts a restart.
-  The sender repeats the bounds when it dials again, and adds its own clock's, which orders one host's copies exactly. The receiver syncs them to `.braid-order-UID` before its renames, and takes them back if those fail.
+  The sender repeats the bounds when it dials again, and adds its own clock's, which orders one host's copies exactly. The receiver syncs them to `.braid-order-N` before its renames, and takes them back if those fail.
   If the bounds overlap, it asks ten times, and then fails the copy. The table of 4,096 arrivals and the comparison of identities are gone.
 - **What is assumed:** Steady clocks' rates differ by at most 0.1%. No steady clock spans a reboot: a copy that was started an hour after its rival, while the machine was down for an hour, looks like one that was started first, with a short reboot.
   To refuse both would let a reboot fail an ordinary copy, and neither waiting nor the disk says how long the machine was down. So there the receiver's wall clock and the senders' must all agree.

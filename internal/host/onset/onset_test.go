@@ -35,3 +35,22 @@ func TestAcrossARebootNoOneWrongClockReversesTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFoldOfTwoBootsKeepsTheOrder(t *testing.T) {
+	var now time.Duration
+	r := NewReceiver(Clock{"c", "c2", func() time.Duration { return now }, time.Now})
+	at := func(start time.Duration) *Arrival { return r.Arrive(uint64(start), Start{"c2": {start, start}}, Age{}) }
+	now = 40
+	both := at(30).Fold(Mark{1, "c", Start{"c1": {99, 99}}}, at(20).Mark())
+	if earlier, later := at(10).Follows(both), at(25).Follows(both); earlier == nil || later != nil {
+		t.Errorf("an earlier copy gets %v, and a later one %v", earlier, later)
+	}
+}
+
+func TestAWallClockThatStepsBackMakesNoCommandLater(t *testing.T) {
+	command := Tell(time.Now().Add(-time.Minute))
+	command.WallNS += int64(time.Hour)
+	if age := SinceBoot("a").Begin(WithCommand(t.Context(), command.Started())).Age(); age.Most < time.Minute {
+		t.Error("a command that has waited a minute is at most ", age.Most)
+	}
+}

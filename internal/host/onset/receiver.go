@@ -1,6 +1,7 @@
 package onset
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -73,4 +74,26 @@ func (a *Arrival) Follows(other Mark) error {
 		return nil
 	}
 	return err
+}
+
+// Fold returns a mark that stands for two: whatever follows it follows each.
+func (a *Arrival) Fold(first, second Mark) Mark {
+	r := a.receiver
+	both := Mark{Copy: rand.Uint64(), Start: first.Start.Cover(second.Start)}
+	if first.Host != r.Host || second.Host != r.Host {
+		return both
+	}
+	both.Host = r.Host
+	one, hasOne := first.Start[r.Name]
+	other, hasOther := second.Start[r.Name]
+	if hasOne != hasOther { // only one is from before the last reboot
+		both.Start[r.Name] = Span{unbounded, max(one.Latest, other.Latest, r.opened)}
+	}
+	return both
+}
+
+// AnyUntilNow returns a mark that stands for every other copy that has been started so far.
+func (a *Arrival) AnyUntilNow() Mark {
+	r := a.receiver
+	return Mark{a.id, r.Host, Start{r.Name: {unbounded, r.Now()}}}
 }

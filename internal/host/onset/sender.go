@@ -18,6 +18,29 @@ func CommandOf(ctx context.Context) (started time.Time, ok bool) {
 	return started, ok
 }
 
+// Command is a command's start, as it tells its agent.
+type Command struct {
+	WallNS   int64         `json:"started_ns,omitempty"` // in Unix time
+	Clock    string        `json:"clock,omitempty"`      // the name of a steady one, which a container need not share
+	SteadyNS time.Duration `json:"steady_ns,omitempty"`
+}
+
+// Tell takes a time that this process has read.
+func Tell(started time.Time) Command {
+	clock := SinceBoot("")
+	return Command{started.UnixNano(), clock.Name, clock.Now() - time.Since(started)}
+}
+
+// Started returns the earliest start that either clock allows, as a time of this process's.
+func (c Command) Started() time.Time {
+	clock, now := SinceBoot(""), time.Now()
+	waited := now.Sub(time.Unix(0, c.WallNS))
+	if c.Clock == clock.Name {
+		waited = max(waited, clock.Now()-c.SteadyNS)
+	}
+	return now.Add(-waited)
+}
+
 // Age bounds the time since a copy was started.
 type Age struct {
 	Least time.Duration `json:"least"`
@@ -30,12 +53,12 @@ type Sent struct {
 	clock Clock
 }
 
-// Begin notes that a copy starts now, or started with its command. Only the wall clock says when that was, so the start is anywhere between the two.
+// Begin notes that a copy starts now, or started with its command. Either clock may have lost time since, so the start is anywhere between now and the earlier of their answers.
 func (c Clock) Begin(ctx context.Context) Sent {
 	now, wall := c.Now(), sinceEpoch(c.Wall())
 	var waited time.Duration
 	if command, ok := CommandOf(ctx); ok {
-		waited = max(0, wall-sinceEpoch(command))
+		waited = max(0, wall-sinceEpoch(command), time.Since(command))
 	}
 	return Sent{Start{c.Name: {now - waited, now}, senderWall: {wall - waited, wall}}, c}
 }

@@ -218,9 +218,12 @@ func isHeldOpen(err error) bool { return errors.Is(err, unix.EBUSY) || errors.Is
 
 // writeFile makes a small file, which is whole and synced before it has its name.
 func (d disk) writeFile(name string, data []byte) error {
+	return d.makeFile(name, func(f *os.File) error { return errorOf(f.Write(data)) })
+}
+
+func (d disk) makeFile(name string, fill func(*os.File) error) error {
 	err := d.with(name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(f *os.File) error {
-		_, err := f.Write(data)
-		return cmp.Or(err, f.Sync())
+		return cmp.Or(fill(f), f.Sync())
 	})
 	if err == nil {
 		err = d.rename(name+".new", name)

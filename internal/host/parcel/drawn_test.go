@@ -58,7 +58,7 @@ func (b *bench) receive(watch *Watch) (*Landing, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = l.KeepOrder(b.root, startNow())
+	err = l.KeepOrder(startNow())
 	kept := map[int64]bool{}
 	for _, p := range l.TakeKept() {
 		kept[int64(p.Offset)] = true

@@ -3,6 +3,7 @@ package parcel
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -30,4 +31,21 @@ func (c *claim) checkSyncs() error {
 		}
 		return ifReachable(err)
 	})
+}
+
+// mountsBelow returns the mount points that lie at most pointerDepth below a folder. It touches none of them.
+func (d disk) mountsBelow() (mounts []string, err error) {
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+	err = d.watch.Do(func() error {
+		top := followLinks(d.root.Name())
+		table, err := os.ReadFile(mountTable)
+		for line := range strings.Lines(string(table)) {
+			name, _ := filepath.Rel(top, unescape.Replace(strings.Split(line, " ")[4]))
+			if filepath.IsLocal(name) && name != "." && strings.Count(name, "/") < pointerDepth {
+				mounts = append(mounts, name)
+			}
+		}
+		return ifReachable(err)
+	})
+	return mounts, err
 }

@@ -3,7 +3,12 @@ package parcel
 import (
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/lab/filetree"
 )
 
 func TestOnlyAMountOfRclonesIsRefused(t *testing.T) {
@@ -18,4 +23,33 @@ func TestOnlyAMountOfRclonesIsRefused(t *testing.T) {
 		}
 		b.holds("run/a", want)
 	}
+}
+
+func TestAMergeBelowAFullDiskIsMadeAndFoundAgain(t *testing.T) {
+	b := newBench(t, checkpoint("new", "a", "b"), filetree.Tree{}, true)
+	b.to = "other disk/run"
+	for _, mount := range [][2]string{{b.target, "size=64k"}, {b.target + "/other disk", ""}} {
+		must(0, os.MkdirAll(mount[0], 0o755))
+		if err := unix.Mount("t", mount[0], "tmpfs", 0, mount[1]); err != nil {
+			t.Skip("it must mount disks: ", err)
+		}
+		defer unix.Unmount(mount[0], unix.MNT_DETACH)
+	}
+	b.root.Close()
+	b.root = must(os.OpenRoot(b.target))
+	must(0, b.root.WriteFile("filler", make([]byte, 64<<10), 0o600))
+	must(0, b.copy(nil))
+	must(0, b.copy(nil))
+	var killed atomic.Bool
+	if b.commit(func() error {
+		if _, err := b.root.Stat(b.to + "/a"); err != nil || killed.Load() {
+			killed.Store(true)
+			return unix.EIO
+		}
+		return nil
+	}) == nil {
+		t.Fatal("the merge was not cut short")
+	}
+	must(0, Recover(t.Context(), b.root))
+	b.holds(b.to+"/a", "newa")
 }

@@ -9,18 +9,21 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // A pointer, .braid-merging-HASH.path, names a merge's destination, by a path with no link in it, after the identity of the folder that holds that.
-// It is in the first folder on the way there that the process may write.
+// It is in the first folder on the way there that the process may write. After a full disk, the next mount is tried.
 // That is at most pointerDepth below the offered one, so that Recover need not search a large tree of other users' files.
 const pointerSuffix, pointerDepth = ".path", 2
 
 func isReadOnly(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS)
 }
+
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 // pointers returns the places for this merge's pointer, highest first.
 func (m *merge) pointers() (names []string) {
@@ -36,9 +39,16 @@ func (m *merge) writePointer() error {
 	if err != nil {
 		return err
 	}
+	mounts, err := m.offered.mountsBelow()
+	if err != nil {
+		return err
+	}
 	for _, pointer := range m.pointers() {
+		if isFull(err) && !slices.Contains(mounts, path.Dir(pointer)) {
+			continue
+		}
 		err = m.offered.writeFile(pointer, fmt.Append(nil, identity(holder), " ", m.resolved))
-		if !isReadOnly(err) {
+		if !isReadOnly(err) && !isFull(err) {
 			return err
 		}
 	}
@@ -49,8 +59,30 @@ func (m *merge) writePointer() error {
 // Its error also names any old files that it kept apart, because others have written the folder since.
 func Recover(ctx context.Context, root *os.Root) error {
 	var warnings error
-	err := recoverBelow(ctx, disk{root, &Watch{Warn: func(err error) { warnings = errors.Join(warnings, err) }}}, ".", pointerDepth)
+	offered := disk{root, &Watch{Warn: func(err error) { warnings = errors.Join(warnings, err) }}}
+	mounts, err := offered.mountsBelow()
+	err = errors.Join(err, recoverBelow(ctx, offered, ".", pointerDepth))
+	for _, mount := range mounts {
+		err = errors.Join(err, recoverMount(ctx, offered, mount))
+	}
 	return errors.Join(err, warnings)
+}
+
+// mountPatience is how long a mount below an offered folder may hold up the agent's start.
+const mountPatience = 10 * time.Second
+
+func recoverMount(ctx context.Context, offered disk, mount string) error {
+	answered := make(chan error, 1)
+	go func() { answered <- errorOf(offered.list(mount)) }()
+	select {
+	case err := <-answered:
+		if err != nil {
+			return ifReachable(err)
+		}
+		return recoverBelow(ctx, offered, mount, pointerDepth-1-strings.Count(mount, "/"))
+	case <-time.After(mountPatience):
+		return fmt.Errorf("%s does not answer, so any unfinished copy there waits for the next to its name", mount)
+	}
 }
 
 func recoverBelow(ctx context.Context, offered disk, folder string, depth int) error {

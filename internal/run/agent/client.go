@@ -26,7 +26,7 @@ type Client struct {
 	Site  string   // the agent's
 	Sites []string // all that have hosts
 
-	startedNS int64
+	command onset.Command
 }
 
 // Connect greets the agent at a socket.
@@ -38,7 +38,7 @@ func Connect(ctx context.Context, socket string) (*Client, error) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &Client{UnixConn: conn}
 	if started, ok := onset.CommandOf(ctx); ok {
-		c.startedNS = started.UnixNano()
+		c.command = onset.Tell(started)
 	}
 	var hello reply
 	err = c.ask(request{ID: helloID, Type: "hello", Version: Version}, nil)
@@ -94,7 +94,7 @@ func (c *Client) Copy(folder, name string, targets []braid.Target, options braid
 	if err := c.giveOpener(opened); err != nil {
 		return err
 	}
-	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name, StartedNS: c.startedNS}}
+	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name, Command: c.command}}
 	for _, t := range targets {
 		req.Targets = append(req.Targets, target{t.Host.String(), t.Path})
 	}

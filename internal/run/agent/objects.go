@@ -20,11 +20,11 @@ import (
 // Versions and copies need no job. Their bytes stay in a file or a folder that the request carries.
 
 type objectRequest struct {
-	Name      string   `json:"name"`
-	Number    uint64   `json:"number"`
-	Size      int64    `json:"size"`
-	Targets   []target `json:"targets"`
-	StartedNS int64    `json:"started_ns,omitempty"` // a copy's command, in Unix time
+	Name          string   `json:"name"`
+	Number        uint64   `json:"number"`
+	Size          int64    `json:"size"`
+	Targets       []target `json:"targets"`
+	onset.Command          // a copy's
 }
 
 type target struct {
@@ -173,8 +173,8 @@ func (r *rank) copy(req request, folder *os.File) (func() (objectReply, error), 
 		held[target], o.progress = bytes, objectReply{Size: size, Held: held}
 	}}
 	ctx := r.ctx
-	if req.StartedNS > 0 {
-		ctx = onset.WithCommand(ctx, time.Unix(0, req.StartedNS))
+	if req.Command.WallNS > 0 {
+		ctx = onset.WithCommand(ctx, req.Command.Started())
 	}
 	files := newClientFiles(folder, o.opener)
 	o.opener = nil

@@ -1,0 +1,8 @@
+# A wall clock that stepped back made a waiting copy look later
+
+- **Found by:** an independent check of [the order of copies](unanswered-copy-begins-anew.md).
+- **How it showed:** It was found by reading. In a test, a command that had waited a minute for its agent counted as new.
+- **Cause:** The command told its agent its start only on the wall clock.
+- **Fix:** It tells the time since the boot too, and the longer wait counts. A command in another time namespace than its agent's still has only the wall clock.
+- **Cost:** Two optional fields in the agent's protocol.
+- **Tests:** `TestAWallClockThatStepsBackMakesNoCommandLater`.

@@ -17,23 +17,26 @@ so nothing depends on seeing one. See journal/diloco.md.
 from __future__ import annotations
 
 import functools
+import multiprocessing.util
 import operator
+import warnings
 from collections.abc import Generator, Iterator, Mapping
 from typing import Any
 
 import torch
 
 from ...errors import BraidError, JobEndedError
+from .._layout import log
 from ._common import Common, Exchange, Outer, copy_all
 from ._progress import Progress
 from ._rounds import Rounds
-from ._status import at_exit
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
 # A checkpoint's "unstepped" may end with these and their numbers. With keys for them, dcp.load() would refuse older checkpoints.
 _STEPS = "\n\nschedulers' steps: "
 _SINCE = "\n\ntrained since: "
+_JUMPED = "\n\njumped"
 
 
 class DiLoCo:
@@ -124,7 +127,7 @@ class DiLoCo:
         self._progress.save_schedule()
         self._count = operator.index(count)
         self._run = self._iterations()
-        return self._for_script(self._run)
+        return iter(self._for_script(self._run).__next__, None)  # which a wrapper's `yield from` cannot close
 
     def finish(self) -> None:
         """After a loop that may have been left early, at every rank: take the last sync, of all that the sites have trained.
@@ -146,26 +149,30 @@ class DiLoCo:
             shared["unstepped"] += f"{_STEPS}{steps}"
         if self._progress.since:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
+        if self._progress.others.needs_proof():
+            shared["unstepped"] += _JUMPED
         return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
         if self._run:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        unstepped, _, since = state["common"]["unstepped"].partition(_SINCE)
+        unstepped, jumped, _ = state["common"]["unstepped"].partition(_JUMPED)
+        unstepped, _, since = unstepped.partition(_SINCE)
         unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
         self._outer.load_state_dict(state["outer"])
         copy_all(self._common.own(), state["model"])
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
         self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
-        self._progress.others.resume(self._common.iteration, int(steps) if steps and self._progress.has_trained else None)
+        count = int(steps) if steps and self._progress.has_trained else None
+        self._progress.others.resume(self._common.iteration, count, bool(jumped))
         self._is_resumed, self._common.was_replaced = True, False
 
     def close(self, *, keep_own: bool = False) -> None:
         """Leave the job. The process's end does so too.
 
-        A launch that has left its loop and not called finish() ends with status 1, since its model is not the other sites'.
+        A process that has left its loop and not called finish() warns at its exit that its model is not the other sites'.
         ``keep_own`` says that this is meant, as when the run is to resume from a checkpoint.
         """
         if keep_own:
@@ -183,18 +190,23 @@ class DiLoCo:
             raise
 
     def _exit_amid_the_run(self) -> None:
-        self._rounds.status.fail(
+        news = (
             f"{self.site} left DiLoCo's loop after {self._progress.next} of {self._count} iterations, before the last sync, "
             "so its model is not the other sites'. Call diloco.finish() after the loop, "
             "or diloco.close(keep_own=True) if that is meant"
         )
+        log.error("%s", news)
+        warnings.warn(news, RuntimeWarning, stacklevel=1)
 
     def _iterations(self) -> Generator[int, None, None]:
         common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
-        common.was_replaced |= not rounds.ranks_agree_on(progress.next)  # their checkpoints make no one model
+        if not rounds.ranks_agree_on(progress.next):  # their checkpoints make no one model
+            common.was_replaced = True
+            progress.others.resume(0, None, False)
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
-        self._cancel_exit = at_exit(self._exit_amid_the_run)
+        # Unlike atexit's, this call is made in multiprocessing's forked processes too.
+        self._cancel_exit = multiprocessing.util.Finalize(None, self._exit_amid_the_run, exitpriority=0).cancel
         try:
             yield from self._take_rounds(count)
         finally:
@@ -205,18 +217,19 @@ class DiLoCo:
             raise BraidError(f"the run has synced at iteration {common.iteration}, and cannot end at {count}: ask for more")
         self._has_ended = True
         if common.early_end and not progress.has_stopped:
-            raise JobEndedError(
-                f"the other sites called finish() after {common.iteration} of {count} iterations, while {self.site} was late "
-                "or away. It has their model"
-            )
+            news = f"the others called finish() after {common.iteration} of {count} iterations, and {self.site} has their model"
+            if progress.has_trained:  # and was late for a grace
+                raise JobEndedError(f"{news}, though it was still training")
+            self._warn(news)
 
     def _take_rounds(self, count: int) -> Generator[int, None, None]:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, len(self._common.fragments)
-        last = -(-count * fragments // self._inner_steps) - 1
+        planned = ending = -(-count * fragments // self._inner_steps) - 1, count  # the last round, and its end
         exchange = None  # kept for the round's next attempt
-        for attempt in rounds.attempts(last + 1, epoch=0):
-            if common.early_end not in (None, (last, count)):
-                (last, count), exchange = common.early_end, None
+        for attempt in rounds.attempts(planned[0] + 1, epoch=0):
+            if ending != (ending := common.early_end or planned):
+                exchange = None
+            last, count = ending[0], max(ending[1], common.iteration - self._delay)  # a site that has gone may have synced more
             number = attempt.iteration
             end = min(count, self._end_of(number))
             send_at = end if number == last else end - self._delay
@@ -225,21 +238,25 @@ class DiLoCo:
             trains = rounds.take_seat() or progress.has_trained
             if not progress.has_trained:
                 exchange = None
-                progress.jump_to(common.iteration if trains else progress.next)
+                progress.jump_to(min(common.iteration, end) if trains else progress.next)
             if trains:
                 yield from progress.train_to(send_at, common.iteration)
             if exchange is None:
+                if progress.has_stopped and progress.next == progress.since + 1 and progress.others.needs_proof():
+                    self._take_common_model()  # it has left its first iteration, perhaps before its schedulers were level
                 sent = range(fragments) if number == last else [number % fragments]
                 exchange = Exchange(common, {fragment: self._work_on(fragment, number, send_at) for fragment in sent})
                 only_follows = progress.has_stopped and progress.next <= common.iteration
                 progress.others.note_send(progress.has_trained and not only_follows)
-            rounds.send(exchange, self._round_time())
+            reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
+            rounds.send(exchange, max(0, send_at - reached), self._round_time())
             if trains:
                 yield from progress.train_to(end, common.iteration)
             with attempt:
                 rounds.await_commit()
             if attempt.committed:
-                exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained)
+                just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []
+                exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained, just_synced)
                 common.iteration, rounds.members, exchange = end, attempt.members, None
                 if progress.has_stopped and progress.next < send_at and number != last:
                     self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")
@@ -260,8 +277,9 @@ class DiLoCo:
         self._common.was_replaced = self._progress.has_trained = False
 
     def _round_time(self) -> float:
-        """A site that has returned or resumed may have timed no iteration yet, and then allows each the timeout."""
-        pace = self._progress.pace or self._rounds.timeout * (self._is_resumed or self._rounds.number > 0)
+        """A site that has returned, resumed or stopped may have timed no iteration yet, and then allows each the timeout."""
+        may_be_early = self._is_resumed or self._progress.has_stopped or self._rounds.number > 0
+        pace = self._progress.pace or self._rounds.timeout * may_be_early
         return pace * self._inner_steps / len(self._common.fragments)
 
     def _warn(self, what: str) -> None:

@@ -144,3 +144,20 @@ func TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun(t *testing.T) {
 	c.drawLevel(third)
 	c.until("it has a seat", func() bool { _, seated := c.at(2, 0).View(); return seated })
 }
+
+func TestAHostWhoseNewDelegateIsInNoJobMayJoinTheNextRun(t *testing.T) {
+	c := newClub(t, 2)
+	survivor := c.at(1, 1)
+	c.drops = func(from, to mesh.Host) bool { return from.Site != to.Site }
+	c.cut[c.roster[1][0]] = true
+	c.run(2 * time.Second)
+	clear(c.cut)
+	c.start(1)
+	c.hosts[c.roster[1][1]] = survivor
+	c.run(time.Second)
+	survivor.views.fenced = true // as a host of another site may tell it
+	c.until("it stops", func() bool { return survivor.Err() != nil })
+	if err := survivor.Err(); err != ErrSecond {
+		t.Errorf("it has no successor, and is told %v", err)
+	}
+}

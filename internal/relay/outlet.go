@@ -29,6 +29,8 @@ const (
 	collectiveWeight = 7
 	// adviceShare is the part of a lane that tables may take, and plans too.
 	adviceShare = 0.04
+	// returnShare is the part for tables that tell of a link's return.
+	returnShare = 0.25
 )
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
@@ -46,6 +48,9 @@ type Outlet struct {
 	asideMemory int
 
 	gossipFree, bulkyFree, planFree time.Time // until when those sent have used up their share
+
+	bulkyAt time.Time                   // when the last bulky table went
+	toldUp  [mesh.MaxSites]mesh.SiteSet // the links that were up then
 
 	state     lane.State
 	slots     []mesh.Slot // that the lead has yet to hear of
@@ -157,6 +162,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 		free = &o.gossipFree
 		if gap := o.bulkyGap(f.Body()); gap > 0 {
 			free, most = &o.bulkyFree, gap
+			o.hastenReturns(now, len(f.B))
 		}
 	case wire.KindPlan:
 		free = &o.planFree
@@ -169,7 +175,34 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	}
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
 	*free = now.Add(ahead + min(time.Duration(takes/adviceShare*float64(time.Second)), most))
+	if free == &o.bulkyFree {
+		o.bulkyAt, o.toldUp = now, linksUp(o.relay.site.rows)
+	}
 	return true
+}
+
+// hastenReturns ends the gap after a bulky table early, if a link that it had as down is up again.
+// Until they hear so, the sites beyond may have no way to others, and every thin link would add its gap.
+func (o *Outlet) hastenReturns(now time.Time, size int) {
+	if now.Sub(o.bulkyAt).Seconds()*o.Capacity()*returnShare < float64(size) {
+		return
+	}
+	for from, up := range linksUp(o.relay.site.rows) {
+		if up&^o.toldUp[from] != 0 {
+			o.bulkyFree = now
+		}
+	}
+}
+
+func linksUp(table mesh.Table) (up [mesh.MaxSites]mesh.SiteSet) {
+	for from := range table {
+		for to, link := range table[from].Links {
+			if link.Up {
+				up[from] = up[from].With(mesh.Site(to))
+			}
+		}
+	}
+	return up
 }
 
 func (o *Outlet) count(f *wire.Frame, sign int) {

@@ -14,6 +14,8 @@ import (
 const (
 	aheadBytes   = 128 << 20
 	aheadCommits = 64
+	// aheadTime bounds them on slow links, where a newer state would have to wait behind them.
+	aheadTime = 3 * time.Second
 )
 
 // inflowTime is the least that results are timed for: many round trips, since nothing comes during the first few.
@@ -198,13 +200,30 @@ func (c *catchUp) noteProgress(now time.Time) {
 func (c *catchUp) prefersNewerState(now time.Time) bool {
 	e := c.elastic
 	lacking := int(e.ledger.Commits()-e.applied)*c.sizes.result - c.inflow.waiting
-	return c.awaitsResults() && c.due == nil && lacking > 2*c.sizes.state && c.inflow.tooSlowFor(now, lacking)
+	// This host may always have its next result, while another of the site waits for the link.
+	waits := c.awaitsResults() || (c.betweenReplays() && float64(lacking) > c.intake(commit.LongReplay))
+	return waits && c.due == nil && lacking > 2*c.sizes.state && c.inflow.tooSlowFor(now, lacking)
+}
+
+// intake returns the most bytes that all the links into this site bring in a time.
+func (c *catchUp) intake(in time.Duration) (bytes float64) {
+	t := c.elastic.job.engine.transport
+	for from := range t.Access.Table {
+		if mesh.Site(from) != t.Self().Site {
+			bytes += t.Access.Table[from].Links[t.Self().Site].CapacityOrAssumed() * in.Seconds()
+		}
+	}
+	return bytes
+}
+
+// betweenReplays reports whether the caller has a fetched state, and has yet to begin the next step that it missed.
+func (c *catchUp) betweenReplays() bool {
+	return !c.own && len(c.results) > 0 && c.elastic.job.step == nil && c.elastic.states == nil
 }
 
 // awaitsResults reports whether the caller has a fetched state, and the next step's results have yet to come.
 func (c *catchUp) awaitsResults() bool {
-	e := c.elastic
-	if c.own || len(c.results) == 0 || e.job.step != nil || e.states != nil {
+	if !c.betweenReplays() {
 		return false
 	}
 	done, _ := c.results[0].result()

@@ -64,7 +64,7 @@ func (c *catchUp) unpack(now time.Time) bool {
 	}
 	c.sizes.result = size
 	c.inflow.take(now, size)
-	c.due, c.results, c.ahead = s, c.results[1:], min(aheadBytes/size+1, aheadCommits)
+	c.due, c.results, c.ahead = s, c.results[1:], min(int(min(aheadBytes, c.intake(aheadTime)+float64(size)))/size+1, aheadCommits)
 	return true
 }
 

@@ -57,7 +57,8 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 // stopped replaying: if its caller hangs, they would wait for ever.
 func (c *chase) needsPause(now time.Time) bool {
 	patience := pausePatience + 2*c.took
-	if c.skipping { // no piece of the state comes until the link is clear of the results that were given up
+	// No piece of the state comes until the link is clear of the results that were given up. And what commits after that must all be replayed.
+	if c.skipped != 0 {
 		patience = max(patience, LongReplay)
 	}
 	return c.outrun && now.Sub(later(c.moved, c.fed)) < patience

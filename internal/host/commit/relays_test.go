@@ -71,3 +71,5 @@ func (*relays) RelaysUp(mesh.Site) []uint8     { return nil }
 func (*relays) Attached() bool                 { return true }
 func (*relays) Reaches(mesh.Site) bool         { return true }
 func (*relays) SiteName(site mesh.Site) string { return fmt.Sprint("site", site) }
+
+func (*relays) PollGap(time.Time, mesh.Site) time.Duration { return 0 }

@@ -35,6 +35,8 @@ type Cluster interface {
 	RelaysOutdated() bool
 	// RelaysRevision returns the newest revision that is known to list the same relays as this host's file.
 	RelaysRevision() uint32
+	// PollGap returns how long the way to a site takes to afford a question that nothing waits for, and its answer.
+	PollGap(time.Time, mesh.Site) time.Duration
 }
 
 func (c *Config) site() mesh.Site { return c.Self.Host.Site }

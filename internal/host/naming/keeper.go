@@ -12,6 +12,8 @@ import (
 const (
 	// farPoll is how often one of the other sites is asked. That only spreads the record, and hastens bad news.
 	farPoll = time.Second
+	// mostFarPoll is the longest that a thin way puts that off.
+	mostFarPoll = 20 * time.Second
 	// haste is patience while no voter answers in a listed life, since every step then waits for a move.
 	haste = 250 * time.Millisecond
 )
@@ -30,6 +32,7 @@ type Keeper struct {
 	voters   []panel.Voter
 	unsure   bool
 	farAt    time.Time
+	pollFree time.Time // see poll
 	vouchers vouchers
 	granted  grants // see Inherit
 	turn     int
@@ -170,15 +173,29 @@ func (k *Keeper) Tick(now time.Time) {
 		return
 	}
 	if since := now.Sub(k.farAt); since >= farPoll || (since >= haste && k.needed() != 0) {
-		k.farAt, k.turn = now, k.turn+1
-		if far := (k.cfg.keepers(k.view, k.cfg.Elastic) &^ sites).Sites(); len(far) > 0 {
-			sites = sites.With(far[(k.turn+int(k.cfg.site()))%len(far)])
-		}
-		sites |= k.needed()
+		k.farAt = now
+		sites |= k.poll(now) | k.needed()
 	}
 	own, seated := mesh.SetOf(k.cfg.site()), slices.ContainsFunc(k.view.Seats, func(s panel.Seat) bool { return s.Delegate == k.cfg.Self })
 	k.ask(own, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp(), Uncounted: !seated})
 	k.ask(sites&^own, panel.Check, k.run, panel.Question{Stamp: k.view.Stamp(), Uncounted: true})
+}
+
+// poll returns the other site whose turn it is. After one whose way is thin, it returns none for a while.
+func (k *Keeper) poll(now time.Time) mesh.SiteSet {
+	far := (k.cfg.keepers(k.view, k.cfg.Elastic) &^ mesh.SetOf(k.cfg.site())).Sites()
+	if now.Before(k.pollFree) {
+		return 0
+	}
+	k.turn++
+	if len(far) == 0 {
+		return 0
+	}
+	site := far[(k.turn+int(k.cfg.site()))%len(far)]
+	if gap := k.cfg.Cluster.PollGap(now, site); gap > farPoll {
+		k.pollFree = now.Add(min(gap, mostFarPoll))
+	}
+	return mesh.SetOf(site)
 }
 
 // needed returns the other sites whose answers the job may have to wait for.

@@ -185,3 +185,5 @@ func (w *world) tell(site mesh.Site, id int, l *launch, verb panel.Verb, q panel
 	q.Run, q.Verb, q.Elastic = l.run, verb, l.elastic
 	return w.relays[site][id].Answer(q)
 }
+
+func (*world) PollGap(time.Time, mesh.Site) time.Duration { return 0 }

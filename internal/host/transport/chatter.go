@@ -13,7 +13,7 @@ import (
 const (
 	// mostStateShare is for all the states that go to one site. It leaves room for the rest in the half of a slow lane that control frames have.
 	mostStateShare = 0.25
-	// The share must have had time for so many bytes between two scouts, and between two hellos.
+	// The share must have had time for so many bytes between two scouts, two hellos, or two polls of far relays.
 	// That holds each, with its answer, to about a twentieth.
 	leastWorth = 10e3
 )
@@ -24,6 +24,14 @@ func (t *Transport) shareTime(now time.Time, to mesh.Site, bytes float64) time.D
 		return seconds(bytes / shortest.share)
 	}
 	return 0
+}
+
+// PollGap returns how long the way to a site takes to afford a question that nothing waits for, and its answer.
+func (t *Transport) PollGap(now time.Time, to mesh.Site) time.Duration {
+	if int(to) >= len(t.cfg.Hosts) {
+		return 0
+	}
+	return t.shareTime(now, to, leastWorth)
 }
 
 // stateWorth returns the bytes that the share must have time for between two states of a series, beside the other series to its site.

@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"

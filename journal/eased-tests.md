@@ -231,7 +231,7 @@ An independent reader went through the changed tests, proofs and promises at 0bb
 
 | Change | Verdict |
 | --- | --- |
-| A replay that is too long excuses an exclusion (`83f8df32`) | The old judge was wrong, but the excuse was too wide. It should hold once, and only while the members pause |
+| A replay that is too long excuses an exclusion (`83f8df32`) | The old judge was wrong, but the excuse was too wide. It now holds for one team until the site is seated or its first host restarts, and only while that host asks the members to pause. The exclusion is counted |
 | Either witness of a replay may have lost its first host (`83f8df32`) | Promise 5 says so |
 | A `break` no longer gives DiLoCo's sites one model (`1d621a8b`, `d0260548`) | Not as strict. It is [a known issue](bugs/left-loop-only-warns.md), whose test now has each way of leaving |
 | No view is forged in the answer to a note (`badbadf1`) | No promise gives progress while every relay lies. One relay now forges those too |

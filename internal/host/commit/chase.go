@@ -81,6 +81,9 @@ func (d *delegate) followChase(team uint64, hosts []*contact) {
 	d.site.outrun = c.needsPause(now)
 }
 
+// AsksForPause reports whether this host is a delegate that asks the members to pause for its site.
+func (e *Elastic) AsksForPause() bool { return e.delegate != nil && e.delegate.site.outrun }
+
 // Fetched says that a piece of a state or of a result has just come. The members' pause lasts while they do.
 func (e *Elastic) Fetched(now time.Time) { e.fetchedAt = now }
 

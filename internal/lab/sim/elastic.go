@@ -327,7 +327,8 @@ func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
 	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) && !a.step.Replayed() {
 		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
 	}
-	if a.step.Replayed() && j.replayIsTooLong(t, a.commits) {
+	if a.step.Replayed() && j.replayIsTooLong(t, a.commits) && j.spendSkip(a) {
+		j.tally.Exclusions++
 		return
 	}
 	if j.world.faults == 0 && !j.ended && !j.abortedReplay.Has(t.site) && !j.mayLoseLateState() {
@@ -361,6 +362,16 @@ func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
 type replayEnd struct {
 	committed bool
 	firstHost *process
+}
+
+// spendSkip reports whether a team may give up its replay: while its site has the members pause, and if no other has since its first host started or had a seat.
+func (j *elasticJob) spendSkip(a *elasticAttempt) bool {
+	first := j.trainers[j.posts[a.trainer.site][0]]
+	if first == nil || !first.ledger().AsksForPause() {
+		return false
+	}
+	first.skipped = cmp.Or(first.skipped, a.team)
+	return first.skipped == a.team
 }
 
 // replayIsTooLong reports whether the results that a site lacks are over twice its state's size, and would take its links over 30 s.

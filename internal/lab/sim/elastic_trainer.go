@@ -36,6 +36,7 @@ type elasticTrainer struct {
 	behindAt  time.Duration // when it began to catch up; zero unless it is
 	fetchedAt time.Duration // and when it last did
 	together  int           // steps committed with every site since the faults ended
+	skipped   uint64        // at a first host, the team that has given up a replay: see spendSkip
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -89,6 +90,8 @@ func (t *elasticTrainer) String() string {
 		t.attempt != nil, t.leaving, f.Site, f)
 }
 
+func (t *elasticTrainer) ledger() *commit.Elastic { return t.core.Ledger().(*commit.Elastic) }
+
 func (t *elasticTrainer) work() {
 	if t.closed {
 		return
@@ -103,6 +106,9 @@ func (t *elasticTrainer) work() {
 		if o, decided := a.step.Outcome(); decided {
 			a.conclude(o)
 		}
+	}
+	if _, seated := t.ledger().View(); seated {
+		t.skipped = 0
 	}
 	switch err := t.core.Ledger().Err(); {
 	case t.leaving:

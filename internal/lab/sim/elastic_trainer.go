@@ -32,6 +32,7 @@ type elasticTrainer struct {
 	oldSeats []panel.Seat // of the views and claims that disks had when it began
 
 	history   uint64 // its state: a hash of every commit applied
+	reached   uint64 // the most commits that its state has ever had
 	attempt   *elasticAttempt
 	behindAt  time.Duration // when it began to catch up; zero unless it is
 	fetchedAt time.Duration // and when it last did
@@ -177,7 +178,7 @@ func (t *elasticTrainer) catchUp() {
 		t.world.violate("%v fetched the state after commits that nobody saw", t.process)
 		return
 	}
-	t.history = t.past.history(commits)
+	t.history, t.reached = t.past.history(commits), max(t.reached, commits)
 	for _, group := range t.groups {
 		if !bytes.Equal(states[group].Take(), t.job.state(t.history, group)) {
 			t.world.violate("%v fetched a wrong state of group %d after %d commits", t.process, group, commits)
@@ -286,6 +287,7 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	switch {
 	case o.Committed:
 		j.witnessCommit(a)
+		t.reached = max(t.reached, a.commits+1)
 		t.history = committedStep{a.step.Number(), a.step.Members()}.after(t.history)
 		if w.calm && a.step.Members().Len() == len(j.remaining()) {
 			t.together++

@@ -185,9 +185,14 @@ func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 		t, lost := j.trainers[j.posts[site][0]], j.troubles.places[[2]int{int(site), group % len(j.posts[site])}]
 		return !members.Has(site) && lost >= lastBegun && t.fetchedAt > 0 && t.fetchedAt+helloTime > j.world.now
 	}
+	outdated := func(site mesh.Site, group int) bool { // it has no reserve, and has only ever had an older state
+		place := group % len(j.posts[site])
+		t, lost := j.trainers[j.posts[site][place]], j.troubles.places[[2]int{int(site), place}]
+		return !members.Has(site) && lost >= lastBegun && t != nil && t.reached < uint64(len(p.commits))
+	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {
-			return j.keptState(p, site, group) && !untold(site, group)
+			return j.keptState(p, site, group) && !untold(site, group) && !outdated(site, group)
 		}) {
 			return true
 		}

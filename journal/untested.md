@@ -10,3 +10,4 @@
 | [The upgrade from 0.2.0 loses a job on one site](bugs/upgrade-loses-a-job-on-one-site.md) | It needs a build of 0.2.0, whose code is at fault |
 | DiLoCo's returning sites stop if every member is lost before their first sync, and a scheduler that they step themselves is not at the iteration | No test was written. The members could put their schedulers' counts into the state that they share |
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |
+| [An elastic job is lost as a member leaves, though a host in doubt has the missing part](bugs/seeds-that-fail.md#two-lost-jobs-on-9b6e217f) | One seed showed it, and no longer does. No directed test was written |

@@ -237,6 +237,7 @@ An independent reader went through the changed tests, proofs and promises at 0bb
 | No view is forged in the answer to a note (`badbadf1`) | No promise gives progress while every relay lies. One relay now forges those too |
 | A copy waits a second after its receiver's reboot (`78630620`) | Its check of the order is untouched. With 1 ms, three seeds of 835 were refused |
 | A finished run may take 300 bytes (`256e6dc7`), and a key is replaced 400 times | Costs of signing |
-| `6e7d207c`, `39952f78`, `16fc94c2`, `18f5b0d0` | As strict, or stricter |
+| A host that never reached the last commit keeps no state (`e53a4595`) | Another reader found the old judge wrong, and asked that a host which voted for that commit still count. It does |
+| `5af15cdc`, `6e7d207c`, `39952f78`, `16fc94c2`, `18f5b0d0` | As strict, or stricter |
 
 Two proofs failed, on a denied note in a job of several sites, and on DiLoCo's returning sites. Both are now [open bugs](untested.md).

@@ -188,7 +188,11 @@ func (j *elasticJob) stateIsGone(p *past, members mesh.SiteSet) bool {
 	outdated := func(site mesh.Site, group int) bool { // it has no reserve, and has only ever had an older state
 		place := group % len(j.posts[site])
 		t, lost := j.trainers[j.posts[site][place]], j.troubles.places[[2]int{int(site), place}]
-		return !members.Has(site) && lost >= lastBegun && t != nil && t.reached < uint64(len(p.commits))
+		if members.Has(site) || lost < lastBegun || t == nil || t.reached >= uint64(len(p.commits)) {
+			return false
+		}
+		a := t.attempt // one that voted for the last commit may yet learn of it
+		return a == nil || !a.step.Sealed() || a.step.Replayed() || a.step.Number() != p.commits[len(p.commits)-1].step
 	}
 	for group := range dealt {
 		if !slices.ContainsFunc(keepers.Sites(), func(site mesh.Site) bool {

@@ -16,3 +16,5 @@ The same holds where all ranks load one file and rank 0 alone loads another over
 To let uncorrelated loads pass would let a site load another run's checkpoint, or rank 0 none.
 
 **Test.** `test_each_site_may_load_random_values`, expected to fail.
+
+**Also open.** An independent check found that a new model which each rank copies with `pickle` is refused too, as what is unpickled counts as read. No fix has been tried. `test_a_new_model_may_be_copied_by_pickle` is expected to fail.

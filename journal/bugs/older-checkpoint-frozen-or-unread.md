@@ -11,17 +11,16 @@ What is copied by hand from any other reader, or converted first, is known by it
 A difference counts if it is over 32 units of float32's rounding, at the element's magnitude plus the parameter's mean one. One seed on scalar and on vector kernels differed by at most 20.
 The thousandth stays only for orthogonal matrices, which differed by up to 230, and for elements that are that near their column's mean or the next row, as an embedding's new rows are.
 
-Rank 0 may also have no checkpoint at all. So 32 elements of each parameter are kept as its layer gets a parent (`_built.py`). Seeds explain other values, but not that a whole site has overwritten what rank 0 has kept.
-
 **Tried.** Refusing every difference would close the rest, but would refuse unseeded scripts, which most are. The first form hung `numpy.load()` in a forked worker, where it gave work to PyTorch's threads.
 A Python kernel for `aten::lift_fresh` sees every tensor that is made from a list or an array, and so every reader, for 1 µs each. But then `Subclass([1.0])` raises for any subclass of `Tensor`, in PyTorch 2.11 and 2.15.
 Refusing a parameter that is equal in most elements, and not in all, would pass the test below. It would also refuse a pretrained embedding that gets one new random row, which is common.
 The first form counted any difference. An independent check found two right starts that it refused: one seed on two kinds of processor, and `resize_token_embeddings()`. The second left out all below a thousandth of a parameter's mean magnitude, and so passed checkpoints that were one small step apart.
+To find a rank 0 with no checkpoint, a sample of each new layer was kept, and a site that had overwritten what rank 0 had kept was refused. An independent check found two right starts that do just that: rank 0 loads a backbone while the others run the initialiser; and sites draw again, rank 0 from the seed that it built with. It also missed copies of a model, so it was taken out.
 
-**Open.** Under a seed for each site, two such copies still pass if they are of unrelated runs, or of under about thirty elements, or most of what differs is random. So does a rank 0 with none, if the script draws all weights anew after building the layers.
+**Open.** Under a seed for each site, two such copies still pass if they are of unrelated runs, or of under about thirty elements, or most of what differs is random. So does a rank 0 with none (`test_a_checkpoint_that_rank_0_lacks_is_found`).
 `test_an_older_checkpoint_is_found_whatever_copies_it` is expected to fail. To know that a copy wrote last would not close it: scripts also copy in what NumPy or SciPy drew, which is one of the right starts in `test_random_starts_are_not_alike`.
 From there on the two make the same calls with the same values. Only following every generator or every reader outside PyTorch could tell them apart.
 
-**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes three more steps, with 8 KiB for each parameter.
+**Cost.** A script is refused if all ranks load a base and rank 0 alone loads over it, or if each site loads random values that it has computed. The first form refused those under a seed for each rank too, and took a new layer's ones for a mask that had been read, as an independent check found. So is one that adds each site's own noise to weights that it has copied in by hand. The error gives the two lines that allow it. Where sites' starts differ, the constructor takes two more steps, with 8 KiB for each parameter.
 
 **Test.** `start_ranks.py`, `test_an_older_checkpoint_is_found_though_it_is_close`, `test_one_seed_passes_on_unlike_processors`, `test_an_older_checkpoint_is_known_by_its_likeness`, `test_random_starts_are_not_alike`, and `copies_by_hand_are_compared_with_that_of_rank_0`.

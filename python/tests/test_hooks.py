@@ -5,6 +5,7 @@ import functools
 import os
 import random
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -181,18 +182,45 @@ def test_a_commit_inside_a_models_pass_drops_no_gradient(lab, tmp_path, kind):
     check_like_gloo(lab, tmp_path, steps_inside_passes, TWO_BY_TWO if kind == "hsdp" else PAIR, kind=kind)
 
 
+def aborts_in_hooks(kind):
+    """Each rank in turn aborts at each layer's output, and all skip that batch."""
+    layers, outputs = network(), []
+    for layer in layers:
+        layer.register_forward_hook(lambda module, inputs, output: outputs.append(output))
+    model = wrap(layers, kind)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for i in range(6 * dist.get_world_size()):
+        if i % 2 and not on_braid():
+            continue
+        braid.torch.iteration(i)
+        optimizer.zero_grad()
+        loss = model(batch(i)).square().mean()
+        if i % 2 and i // 6 == dist.get_rank():
+            outputs[-1 - i % 3].register_hook(lambda gradient: braid.torch.abort("a NaN"))
+        with pytest.raises(braid.AbortedError) if i % 2 else contextlib.nullcontext():
+            loss.backward()
+            optimizer.step()
+    return shards(model.parameters())
+
+
+@pytest.mark.parametrize("kind", ["hsdp", "ddp", "sharded"])
+def test_an_abort_anywhere_in_a_models_pass_fails_it(lab, tmp_path, kind):
+    check_like_gloo(lab, tmp_path, aborts_in_hooks, TWO_BY_TWO, kind=kind)
+
+
 def uses_gradients_in_a_hook(use, layer):
     model = wrap(network(), "hsdp")
     weights = list(model[layer].parameters())
     optimizer = torch.optim.SGD(weights, 0.1)
     uses = {"step": optimizer.step, "clear": optimizer.zero_grad}
+    uses["thread"] = lambda: ThreadPoolExecutor().submit(optimizer.step).result()
     uses["by hand"] = lambda: [w.data.sub_(w.grad) for w in weights if w.grad is not None]
     model[1].register_full_backward_hook(lambda *unused: (uses[use](), None)[1])
     model(batch(0)).sum().backward()
     return "grad" in vars(type(weights[0]))
 
 
-@pytest.mark.parametrize("use", ["step", "clear", "by hand"])
+@pytest.mark.parametrize("use", ["step", "clear", "by hand", "thread"])
 def test_a_hook_cannot_use_a_gradient_whose_sum_is_under_way(lab, tmp_path, use):
     assert failed(run(lab, tmp_path, uses_gradients_in_a_hook, use=use, layer=2), "ValueError", "after backward()")
 

@@ -138,20 +138,39 @@ def test_going_back_by_several_iterations_repeats_no_message(lab, tmp_path, send
     assert ends == [[0, 1, 2]] * 2 if sends_in in (0, 4) else failed(ends, "JobLostError", "such a message")
 
 
-def updating(reloads):
+def updating(reloads, view=torch.Tensor.detach, after_step=None):
     weight, checkpoints = torch.zeros((), requires_grad=True), {}
     optimizer, last = torch.optim.SGD([weight], 1), -1
     for i in going_back():
         if reloads and 0 < i < last:
-            weight.detach().copy_(checkpoints[i])
+            view(weight).copy_(checkpoints[i])
         checkpoints[i], last, weight.grad = weight.detach().clone(), i, -torch.ones(())
         optimizer.step()
+        if after_step:
+            after_step(weight.detach())
     return weight.item()
 
 
 def test_nor_an_update_unless_the_weights_were_put_back(lab, tmp_path):
     assert results(lab, tmp_path, updating, reloads=True) == [15, 15]
     assert failed(run(lab, tmp_path, updating, reloads=False), "JobLostError", "made it again")
+
+
+def data_of(weight):
+    return weight.data
+
+
+def test_values_show_that_and_not_writes(lab, tmp_path):
+    assert results(lab, tmp_path, updating, reloads=True, view=data_of) == [15, 15]
+
+
+def test_a_write_that_changes_nothing_is_no_load(lab, tmp_path):
+    assert failed(run(lab, tmp_path, updating, reloads=False, after_step=torch.Tensor.abs_), "JobLostError", "made it again")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: going-back-repeats-a-message")
+def test_nor_is_one_that_changes_every_weight(lab, tmp_path):
+    assert failed(run(lab, tmp_path, updating, reloads=False, after_step=torch.Tensor.sqrt_), "JobLostError", "made it again")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")

@@ -13,6 +13,7 @@ import torch
 NO_PASS = -1
 
 _thread = threading.local()  # its "is_nested" says that its last pass was begun inside another
+_under_way: set[object] = set()  # an item for each pass, of any thread
 
 
 def backward_pass() -> int:
@@ -22,6 +23,10 @@ def backward_pass() -> int:
 
 def in_backward() -> bool:
     return backward_pass() != NO_PASS
+
+
+def any_thread_in_backward() -> bool:
+    return in_backward() or bool(_under_way)
 
 
 def in_compiled_backward() -> bool:
@@ -56,8 +61,9 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
 
     @functools.wraps(run)
     def running(*args: Any, **kwargs: Any) -> Any:
-        was_nested = getattr(_thread, "is_nested", False)
+        was_nested, this_pass = getattr(_thread, "is_nested", False), object()
         try:
+            _under_way.add(this_pass)
             _thread.is_nested = in_backward()
             return run(*args, **kwargs)
         except Exception:
@@ -65,6 +71,7 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
                 callback()
             raise
         finally:
+            _under_way.discard(this_pass)
             _thread.is_nested = was_nested
 
     torch.autograd._engine_run_backward = running

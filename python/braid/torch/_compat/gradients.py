@@ -9,7 +9,7 @@ from typing import Any
 
 import torch
 
-from .autograd import in_backward
+from .autograd import any_thread_in_backward
 
 _UNDER_WAY = "inside backward(), this gradient still lacks the sites' sum: use .grad, and step the optimizer, after backward()"
 _AWARE = "braid.", "torch.distributed.fsdp."
@@ -20,7 +20,7 @@ _classes: set[type] = set()  # that have the property. Only for so long, as a co
 
 
 def withhold(parameters: Iterable[torch.Tensor]) -> None:
-    """They must be DTensors. It lasts until release(), or until one is used outside a backward pass, as after an exception."""
+    """They must be DTensors. It lasts until release(), or until one is used while no pass runs, as after an exception."""
     with _lock:
         for parameter in parameters:
             _withheld[id(parameter)] = parameter
@@ -40,7 +40,7 @@ def release() -> None:
 def _guarded(access: Callable[..., Any]) -> Callable[..., Any]:
     def accessing(tensor: torch.Tensor, *value: Any) -> Any:
         if id(tensor) in _withheld:
-            if not in_backward():
+            if not any_thread_in_backward():
                 release()
             elif not sys._getframe(1).f_globals.get("__name__", "").startswith(_AWARE):
                 raise ValueError(_UNDER_WAY)

@@ -36,7 +36,3 @@ def outline(module: torch.nn.Module) -> object:
 def own_parameters(module: torch.nn.Module) -> list[Any]:
     """A module may override named_parameters(). Some may be None."""
     return list(module._parameters.values())
-
-
-def parameters_by_name(module: torch.nn.Module) -> list[tuple[str, Any]]:
-    return list(module._parameters.items())

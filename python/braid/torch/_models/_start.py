@@ -7,8 +7,7 @@ load_state_dict() or dcp.load() left it, and as DDP finds it:
     ranks that have both loaded it must agree;
     of a site's ranks, only those count that have written it most;
     rank 0's site is compared with no other if rank 0 has written it more than they all have;
-    the rest must agree, unless each value may be a random one, which it is not if it is much like that of rank 0,
-    or has been written over one that rank 0 has kept.
+    the rest must agree, unless each value may be a random one, which it is not if it is much like that of rank 0.
 """
 
 from __future__ import annotations
@@ -26,7 +25,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ...errors import DivergedError
 from .. import _compat
-from . import _built, _likeness, _read
+from . import _likeness, _read
 from ._guard import digest
 
 Tensor = torch.Tensor
@@ -61,7 +60,6 @@ _generators: dict[int, int] = {}  # by seed, a digest of the state as the last p
 @functools.cache
 def follow_loads() -> None:
     torch.nn.modules.module.register_module_parameter_registration_hook(_note_new_parameter)
-    torch.nn.modules.module.register_module_module_registration_hook(_built.note)
     _compat.state_dicts.after_each_read(_read.note)
     _compat.state_dicts.follow_state_dicts(_read.note_own, _read.origin_of, _note_load)
 
@@ -69,7 +67,7 @@ def follow_loads() -> None:
 def _note_new_parameter(module: torch.nn.Module, *unused: object) -> None:
     if not torch.compiler.is_compiling():
         _read.modules[module] = None
-        with suppress(RuntimeError):  # as under a mode that fakes tensors
+        with suppress(RuntimeError, AssertionError):  # as under a mode that fakes tensors
             _generators[torch.initial_seed()] = zlib.crc32(torch.get_rng_state().numpy().data)
 
 
@@ -124,7 +122,6 @@ class Start:
                 now[key] = original[bool(rank)]
         _by_value.clear()
         self._held = {key: (loads.get(key, held), held) for key, held in now.items()}
-        self._fates = _built.fates(model)
         self._excerpts = {id(each): _likeness.excerpt(each) for each in filter(_read.has_values, model.parameters())}
 
     def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
@@ -173,7 +170,6 @@ class Start:
                     suspects[site].append(number)
         if not any(suspects.values()):
             return
-        self._compare_fates(group, rows, suspects)
         ours = torch.stack([self._excerpts.get(id(parameter), _likeness.blank()) for _, parameter, _ in rows])
         group.broadcast(roots := ours.clone(), 0).wait()
         related, site = torch.zeros(len(sites), dtype=torch.int64, device="cpu"), group.sync.job.site
@@ -181,15 +177,6 @@ class Start:
         group.sync.all_reduce(related, "max").wait()
         if odd := list(itertools.compress(sites, related.tolist())):
             raise DivergedError(rows[suspects[odd[0]][0]][0], odd, [site for site in sites if site not in odd], _ADVICE)
-
-    def _compare_fates(self, group: Any, rows: Sequence[tuple[str, Tensor, object]], suspects: Mapping[str, list[int]]) -> None:
-        own = [_NOTHING._replace(values={self._fates.get(id(parameter), _built.Fate.UNKNOWN)}) for _, parameter, _ in rows]
-        table = _swap(group, own, list(suspects).index(group.sync.job.site))
-        for column, (site, numbers) in enumerate(suspects.items(), 1):
-            for number in numbers:
-                if table[number][0].values == {_built.Fate.KEPT} and table[number][column].values == {_built.Fate.OVERWRITTEN}:
-                    others = [other for other in suspects if number not in suspects[other]]
-                    raise DivergedError(rows[number][0], [site], others, _ADVICE)
 
 
 def _swap(group: Any, own: list[_Held], site: int) -> list[list[_Held]]:

@@ -13,13 +13,13 @@ import operator
 import threading
 import time
 from collections import Counter, OrderedDict, deque
-from typing import Any, SupportsIndex
+from typing import Any, NamedTuple, SupportsIndex
 
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook, register_optimizer_step_pre_hook
-from torch.utils.weak import WeakIdKeyDictionary
 
 from .. import _compat
 from ._outcomes import lost
+from ._updates import Update, note_step
 
 Iteration = SupportsIndex | str | tuple["Iteration", ...]
 
@@ -28,7 +28,6 @@ NEEDS_ITERATION = "call braid.torch.iteration(n) at every rank, at the start of 
 _LONGEST_NAME = 100  # characters, so that any label fits in a step's
 _MOST_GIVEN_UP = 128
 _MOST_PAST = 1 << 14  # iterations by which a script may have run ahead of a step that fails
-_UPDATE = "an update"  # it is remembered as a kind of message is
 _UPDATES_TWICE = "the script has gone back over an optimizer's step, which nothing takes back, and has made it again"
 _running = threading.local()  # its "position" is the one that this thread last named
 
@@ -51,29 +50,30 @@ def name_of(iteration: Iteration) -> str:
 @functools.cache
 def _follow_optimizers() -> None:
     """A step counts if it finds gradients, which it may free, or leaves some, which its closure may have made."""
-    versions: WeakIdKeyDictionary = WeakIdKeyDictionary()  # as its last step left its weights
 
     def before(optimizer: Optimizer, *unused: Any) -> None:
         _running.had_gradients = _has_gradients(optimizer)
-        _running.was_reloaded = versions.get(optimizer) != _version_of(optimizer)
+        is_first = hasattr(_running, "position") and not _running.position.has_updated
+        _running.update = Update(optimizer) if is_first else None
 
     def after(optimizer: Optimizer, *unused: Any) -> None:
-        versions[optimizer] = _version_of(optimizer)
+        note_step(optimizer)
         if hasattr(_running, "position") and (getattr(_running, "had_gradients", False) or _has_gradients(optimizer)):
-            _running.position.note_update(getattr(_running, "was_reloaded", True))
+            _running.position.note_update(getattr(_running, "update", None))
 
     register_optimizer_step_pre_hook(_compat.dynamo.untraced_hook(before))
     register_optimizer_step_post_hook(_compat.dynamo.untraced_hook(after))
 
 
-def _version_of(optimizer: Optimizer) -> int:
-    """One weight stands for all."""
-    weights = (each for group in optimizer.param_groups for each in group["params"] if each.requires_grad)
-    return next((_compat.autograd.version_of(each) for each in weights if not each.is_inference()), 0)
-
-
 def _has_gradients(optimizer: Optimizer) -> bool:
     return any(parameter.grad is not None for group in optimizer.param_groups for parameter in group["params"])
+
+
+class _Done(NamedTuple):
+    """What nothing takes back of an iteration."""
+
+    messages: tuple[object, ...] = ()  # their kinds
+    update: Update | None = None  # the first
 
 
 class Position:
@@ -104,9 +104,11 @@ class Position:
         self._steps: Counter[object] = Counter()  # by group, those begun in this try
         self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
         self._started: Counter[object] = Counter()  # by kind, how many in this iteration, less those taken back
-        self._past: OrderedDict[str, tuple[object, ...]] = OrderedDict()  # the kinds of each iteration that it has left, in order
-        self._to_repeat: dict[str, tuple[object, ...]] = {}  # the same, of those that it has gone back over
-        self._has_reloaded = False  # since then
+        self._past: OrderedDict[str, _Done] = OrderedDict()  # each iteration that it has left, in order
+        self._to_repeat: dict[str, _Done] = {}  # those that it has gone back over
+        self._update: Update | None = None  # this iteration's first
+        self._undone: Update | None = None  # the earliest that it has gone back over, until it makes another
+        self._repeats_update = False  # it has gone back over one of this iteration's
 
     @property
     def is_named(self) -> bool:
@@ -144,15 +146,16 @@ class Position:
 
     def _turn_to(self, iteration: str) -> None:
         """An earlier name straight after a failure goes back. At any other time it is a new iteration's, as in the next epoch."""
-        self._past[self.iteration] = (*self._messages, *[_UPDATE] * self.has_updated)
+        self._past[self.iteration] = _Done(tuple(self._messages), self._update)
         goes_back = self.told or self.has_failed or (self.retries and not self.has_called)
         while goes_back and iteration in self._past:
-            name, kinds = self._past.popitem()
-            self._to_repeat[name], self._has_reloaded = kinds, False
+            name, done = self._past.popitem()
+            self._to_repeat[name], self._undone = done, done.update or self._undone
         self._past.pop(iteration, None)
         if len(self._past) > _MOST_PAST:
             self._past.popitem(last=False)
-        self._messages = dict.fromkeys(self._to_repeat.pop(iteration, ()), -1)
+        done = self._to_repeat.pop(iteration, _Done())
+        self._messages, self._update, self._repeats_update = dict.fromkeys(done.messages, -1), None, bool(done.update)
 
     def note_join(self, entered: bool) -> None:
         """Ranks leave it in different iterations."""
@@ -165,11 +168,11 @@ class Position:
         self._started[kind] += 1
         return self._messages.setdefault(kind, self.retries) != self.retries
 
-    def note_update(self, was_reloaded: bool) -> None:
-        """A script that has gone back may repeat updates only if it has written the weights since the last."""
-        self.has_updated = True
-        self._has_reloaded |= was_reloaded
-        if _UPDATE in self._messages and not self._has_reloaded:
+    def note_update(self, update: Update | None) -> None:
+        """A script that has gone back may repeat updates only if it has put the weights back. Only a try's first is given."""
+        self.has_updated, self._update = True, self._update or update
+        undone, self._undone = self._undone, None
+        if update and undone and self._repeats_update and update.comes_on_top_of(undone):
             self.lost = _UPDATES_TWICE
             raise lost(self.lost, None)
 

@@ -364,16 +364,19 @@ class Sync:
 
     def _leaves_step_to_pass(self) -> bool:
         """In place of ending the open step, if that may hold a model's gradients. Only the pass's end delivers those."""
-        if self._open is None or not (in_backward() and self.follows_backward):
-            return False
-        if not any(self.has_model or recoverer.is_in_pass() for recoverer in list(self.recoverers)):
+        if self._open is None or not self._may_reach_model():
             return False
         self._explicit = bool(self._was_explicit) and self._was_explicit.pop()
         return self._watch_backward()
 
+    def _may_reach_model(self) -> bool:
+        return in_backward() and self.follows_backward and any(self.has_model or each.is_in_pass() for each in list(self.recoverers))
+
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises. Inside a model's backward pass, that does."""
         self._callbacks().wait()
+        if self._open is None and in_autograd_node() and self._may_reach_model():  # no gradient has set off yet
+            self.begin()
         attempt = self._open
         if attempt is None:
             return

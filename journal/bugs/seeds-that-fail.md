@@ -10,7 +10,19 @@
 | `TestElasticSeeds` 202724 | a site left out | [A pause delayed the finding of a relay's loss of power](healthy-site-is-left-out.md) |
 | `TestSuccessionSeeds` 300786 | a site that never got in | Two of four relays were down, which the promises allow for, and the job named them. It committed every 5 s, and the simulator's operator wants 10 s without a break |
 | `TestCasualtySeeds` 302311 | an exclusion amid a replay | The members dropped the results that it needed, when another site asked for a newer state |
-| `TestSuccessionSeeds` 302373 | the newer of two processes was stopped | They started 18 ms apart. Not traced |
-| `TestSuccessionSeeds` 301743, 302746 | `ErrReplaced` at a host that had no successor | Its run had been fenced by another founding. Not traced further |
+| `TestSuccessionSeeds` 302373 | the newer of two processes was stopped | They started 18 ms apart, and [the newer heard a bulletin first](both-processes-are-dismissed.md) |
+| `TestSuccessionSeeds` 301743, 302746 | `ErrReplaced` at a host that had no successor | [One cause is fixed](fence-passes-for-a-successor.md). With that, the first gives the same error two seconds later, which was not traced |
 
 `TestALeadTooSlowEvenForItsCheckupsIsReplaced -seed 14` once failed, and passes on 352f6118. It was not traced.
+
+## Two lost jobs on 9b6e217f
+
+**`TestSuccessionSeeds` 100: the judge was wrong.** Host 2/0 lost power in commit 67. Its new process had caught up to 58 when the sole member was killed, so no live host had its groups after 67.
+The judge took any fetch for proof that a site had the state. `stateIsGone` now asks whether such a host ever reached the last commit. With that the seed passes on 9b6e217f, and the planted `lost-job` and `lost-by-one-disk` are still caught.
+
+**`TestElasticSeeds` 356: Braid is wrong, and this is open.** The members were sites 1 and 3. A spare stood in for 1/0, and 1/1 was in doubt, having voted. Then site 3 left, without voting. Host 2/0 had two groups in reserve, and 1/1 had the third.
+`delegate.inReserve` omits a host in doubt until every member's delegate has gone, and site 3's still had its seat. So `abdicates` found that no state would survive, and site 3 ended the job with an empty view.
+
+With `stateSurvives` taken out of `abdicates`, the job is revived and the seed passes. That is no fix, since the last member to leave must still end a job whose state is gone.
+A member that has not voted should count the other members' hosts that are in doubt, as the step cannot commit without it. Listing them in `inReserve` at all times changes the whole run, so that trial showed nothing.
+The seed passes on 431bd2b2, where the cause remains.

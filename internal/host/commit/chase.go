@@ -57,7 +57,8 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 // stopped replaying: if its caller hangs, they would wait for ever.
 func (c *chase) needsPause(now time.Time) bool {
 	patience := pausePatience + 2*c.took
-	if c.skipping { // no piece of the state comes until the link is clear of the results that were given up
+	// No piece of the state comes until the link is clear of the results that were given up. And what commits after that must all be replayed.
+	if c.skipped != 0 {
 		patience = max(patience, LongReplay)
 	}
 	return c.outrun && now.Sub(later(c.moved, c.fed)) < patience
@@ -80,6 +81,9 @@ func (d *delegate) followChase(team uint64, hosts []*contact) {
 	}
 	d.site.outrun = c.needsPause(now)
 }
+
+// AsksForPause reports whether this host is a delegate that asks the members to pause for its site.
+func (e *Elastic) AsksForPause() bool { return e.delegate != nil && e.delegate.site.outrun }
 
 // Fetched says that a piece of a state or of a result has just come. The members' pause lasts while they do.
 func (e *Elastic) Fetched(now time.Time) { e.fetchedAt = now }

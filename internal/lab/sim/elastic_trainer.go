@@ -32,10 +32,12 @@ type elasticTrainer struct {
 	oldSeats []panel.Seat // of the views and claims that disks had when it began
 
 	history   uint64 // its state: a hash of every commit applied
+	reached   uint64 // the most commits that its state has ever had
 	attempt   *elasticAttempt
 	behindAt  time.Duration // when it began to catch up; zero unless it is
 	fetchedAt time.Duration // and when it last did
 	together  int           // steps committed with every site since the faults ended
+	skipped   uint64        // at a first host, the team that has given up a replay: see spendSkip
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -89,6 +91,8 @@ func (t *elasticTrainer) String() string {
 		t.attempt != nil, t.leaving, f.Site, f)
 }
 
+func (t *elasticTrainer) ledger() *commit.Elastic { return t.core.Ledger().(*commit.Elastic) }
+
 func (t *elasticTrainer) work() {
 	if t.closed {
 		return
@@ -103,6 +107,9 @@ func (t *elasticTrainer) work() {
 		if o, decided := a.step.Outcome(); decided {
 			a.conclude(o)
 		}
+	}
+	if _, seated := t.ledger().View(); seated {
+		t.skipped = 0
 	}
 	switch err := t.core.Ledger().Err(); {
 	case t.leaving:
@@ -171,7 +178,7 @@ func (t *elasticTrainer) catchUp() {
 		t.world.violate("%v fetched the state after commits that nobody saw", t.process)
 		return
 	}
-	t.history = t.past.history(commits)
+	t.history, t.reached = t.past.history(commits), max(t.reached, commits)
 	for _, group := range t.groups {
 		if !bytes.Equal(states[group].Take(), t.job.state(t.history, group)) {
 			t.world.violate("%v fetched a wrong state of group %d after %d commits", t.process, group, commits)
@@ -280,6 +287,7 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	switch {
 	case o.Committed:
 		j.witnessCommit(a)
+		t.reached = max(t.reached, a.commits+1)
 		t.history = committedStep{a.step.Number(), a.step.Members()}.after(t.history)
 		if w.calm && a.step.Members().Len() == len(j.remaining()) {
 			t.together++

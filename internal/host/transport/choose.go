@@ -55,10 +55,10 @@ func (m *Message) followsPlan(r *route) bool {
 func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *access.Relay) {
 	m := q.messages[0]
 	switch bypass := t.bypass(r, m, m.avoidPath); {
+	case bypass != nil: // even in haste, which would choose the path that stranded it again
+		return bypass, t.room(now, bypass, m)
 	case m.hurried():
 		return t.chooseInHaste(r, m)
-	case bypass != nil:
-		return bypass, t.room(now, bypass, m)
 	case m.followsPlan(r):
 		return t.choosePlanned(now, r, q)
 	}

@@ -48,7 +48,6 @@ type Landing struct {
 	found  []Entry // see checkFit
 
 	// From KeepOrder.
-	top   disk
 	order Order
 
 	// From Verify.

@@ -227,7 +227,8 @@ func (l *Landing) checkHistories(b base, folder string) error {
 	}
 	var found []Entry
 	for _, e := range l.found {
-		if e.Path, _ = filepath.Rel(b.entry, e.Path); filepath.IsLocal(e.Path) {
+		e.Path, _ = filepath.Rel(b.entry, e.Path)
+		if filepath.IsLocal(e.Path) {
 			found, destinations = append(found, e), append(destinations, path.Join(b.to, e.Path))
 		}
 	}

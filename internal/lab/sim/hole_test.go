@@ -77,3 +77,21 @@ func TestNoChunkIsLeftOnACollapsedLinkBesideADetour(t *testing.T) {
 		s.neverWaits(f, 8*time.Second, 15*time.Second)
 	})
 }
+
+func TestResendsInHasteDoNotKeepToACrawlingDetour(t *testing.T) {
+	inWorlds(t, 96, func(t *testing.T, seed uint64, draw *rand.Rand) {
+		s, f := underWay(t, seed, cluster(3, 2, 1), 1e6)
+		s.links[1][2].linkSpec, s.links[2][1].linkSpec = slowLink(6e3), slowLink(6e3)
+		s.wait(8 * time.Second)
+		for turn := range 3 {
+			reader, relay := s.hostAt[1][0], s.relayAt[1][turn%2]
+			s.pause(reader)
+			s.wait(time.Duration(1500+draw.IntN(2500)) * time.Millisecond)
+			s.kill(relay)
+			s.resume(reader)
+			s.wait(2 * time.Second)
+			s.start(relay)
+			s.neverWaits(f, 15*time.Second, 20*time.Second)
+		}
+	})
+}

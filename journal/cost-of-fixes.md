@@ -22,6 +22,14 @@ Copies read their source twice, and each target reads its copy back. Seconds, by
 | one file of 600 MB (floor 6.3, but 5.5 in the first run) | 6.57, 7.41, 7.54 | 8.22, 7.86, 8.02 |
 | 10,000 files of 15 kB | 4.55, 4.44, 4.84 | 7.63, 7.22, 6.95 |
 
-A pass of HSDP in `python/benchmarks/real_model.py` took 3.70, 3.74 and 3.74 s on ba4460d8, and 3.71, 3.70 and 3.72 s on 352f6118. DDP has not been timed.
+A pass of HSDP in `python/benchmarks/real_model.py` took 3.70, 3.74 and 3.74 s on ba4460d8, and 3.71, 3.70 and 3.72 s on 352f6118.
+
+Once questions and answers were signed too:
+
+| | ba4460d8 | bd1923e7 |
+| --- | --- | --- |
+| `larkspur.json` | 2.39, 2.39, 2.39 | 2.41, 2.43, 2.44 |
+| `chatter.json` | 0.28, 0.29, 0.29 | 0.29, 0.29, 0.29 |
+| a pass of DDP in `real_model.py` | 3.84, 3.85, 3.84 | 3.94, 3.86, 3.93 |
 
 Each bug's own file has what it costs in waits, memory and round trips.

@@ -209,16 +209,19 @@ func (s *splice) unblock() {
 	}
 }
 
-// discard drops what the program writes, until it ends or its socket is closed. The other program gets a reset in place of that.
+// discard drops what the program writes, until it ends, passes mostDiscarded or its socket is closed. The other program gets a reset in place of that.
 func (s *splice) discard() {
 	for err := error(nil); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
 		s.socket.SetReadDeadline(time.Time{})
 		var n int64
 		n, err = io.CopyN(io.Discard, s.socket.TCPConn, copyBuffer)
 		s.discarded += n
-		if s.discarded > mostDiscarded && s.ctx.Err() == nil {
-			s.lose(errUnread)
-			s.fail(errUnread)
+		if s.discarded > mostDiscarded {
+			if s.ctx.Err() == nil {
+				s.lose(errUnread)
+				s.fail(errUnread)
+			}
+			return
 		}
 	}
 }

@@ -233,7 +233,7 @@ An independent reader went through the changed tests, proofs and promises at 0bb
 | --- | --- |
 | A replay that is too long excuses an exclusion (`83f8df32`) | The old judge was wrong, but the excuse was too wide. It now holds for one team until the site is seated or its first host restarts, and only while that host asks the members to pause. The exclusion is counted |
 | Either witness of a replay may have lost its first host (`83f8df32`) | Promise 5 says so |
-| A `break` no longer gives DiLoCo's sites one model (`1d621a8b`, `d0260548`) | Not as strict. It is [a known issue](bugs/left-loop-only-warns.md), whose test now has each way of leaving |
+| A `break` no longer gives DiLoCo's sites one model (`1d621a8b`, `d0260548`) | Not as strict. Such a launch [now fails](bugs/left-loop-only-warns.md), and the test has each way of leaving |
 | No view is forged in the answer to a note (`badbadf1`) | No promise gives progress while every relay lies. One relay now forges those too |
 | A copy waits a second after its receiver's reboot (`78630620`) | Its check of the order is untouched. With 1 ms, three seeds of 835 were refused |
 | A finished run may take 300 bytes (`256e6dc7`), and a key is replaced 400 times | Costs of signing |

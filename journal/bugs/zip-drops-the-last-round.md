@@ -6,10 +6,10 @@
 
 **Cause.** The last sync runs when the iterator is asked for one more, and `zip` stops at the loader first.
 
-**Fix.** [The same as for a `break`](loop-that-is-closed-late.md). The model keeps all its iterations, `finish()` takes the last sync, and a launch that lacks it [is only warned](left-loop-only-warns.md).
+**Fix.** [The same as for a `break`](loop-that-is-closed-late.md). The model keeps all its iterations, `finish()` takes the last sync, and a launch that lacks it [fails](left-loop-only-warns.md).
 
 **Why the sync is not taken unasked.** Braid sees the same calls if the script breaks in its last iteration, as at a loss of NaN, which a sync would give to every site.
 
 **Cost.** Such a script must call `finish()`, or put `iterations()` first.
 
-**Test.** `test_diloco_breaks.py`: `test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iterations` and `test_without_it_every_site_is_warned`.
+**Test.** `test_diloco_breaks.py`: `test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iterations` and `test_without_it_every_rank_saves_and_then_fails`.

@@ -1,19 +1,17 @@
-"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or they are warned. See sites.py."""
+"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or their launches fail. See sites.py."""
 
 # ruff: noqa: F811 (the fixture is imported)
 
 import contextlib
 import copy
 import itertools
-import os
-import warnings
 
 import pytest
 import torch
 import torch.distributed as dist
 from conftest import SITES
-from exits import for_each
-from sites import ddp, failed, fsdp, sites  # noqa: F401
+from exits import WAYS, for_each
+from sites import Failure, ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
 
 from braid import BraidError
@@ -22,23 +20,13 @@ from braid.torch.elastic._progress import Progress
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
 
 
-def warned(sites):
-    """How many ranks have been told at their exit."""
-    sites.ends()
-    return len(list(sites.folder.glob("warned *")))
-
-
-def note_warnings(rank):
-    def show(message, *unused):
-        if "Call diloco.finish()" in str(message):
-            rank.note(f"warned {os.getpid()}")
-
-    warnings.simplefilter("always")
-    warnings.showwarning = show
+def told(sites):
+    """How many ranks have failed, though their scripts ran to the end."""
+    assert not any(isinstance(end, Failure) for end in sites.ends())
+    return sum(rank.exitcode == 1 for site in SITES for rank in sites._launches[site][1])
 
 
 def leaving(rank, wrap, how, last=LAST, then="finish"):
-    note_warnings(rank)
     learner = Learner(wrap(network())).join()
     last = last[rank.site] if isinstance(last, dict) else last
     for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
@@ -50,28 +38,18 @@ def leaving(rank, wrap, how, last=LAST, then="finish"):
 @pytest.mark.parametrize("wrap, how", [(ddp, "break"), (fsdp, "kept zip"), (fsdp, "exception")])
 def test_finish_ends_a_run_as_if_it_had_been_that_long(sites, wrap, how):
     sites.launch(leaving, hosts=(0, 1), wrap=wrap, how=how, last=6)
-    assert sites.result() == alone(7, 2) and not warned(sites)
+    assert sites.result() == alone(7, 2) and not told(sites)
 
 
 def test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iterations(sites):
     sites.launch(leaving, wrap=ddp, how="loader first", last=COUNT - 1)
-    assert sites.result() == alone(COUNT) and not warned(sites)
+    assert sites.result() == alone(COUNT) and not told(sites)
 
 
-@pytest.mark.parametrize(
-    "how, last, then", [("break", LAST, "close"), ("kept zip", LAST, ""), ("next", LAST, ""), ("loader first", COUNT - 1, "")]
-)
-def test_without_it_every_site_is_warned(sites, how, last, then):
-    sites.launch(leaving, wrap=ddp, how=how, last=last, then=then)
-    assert warned(sites) == 3
-    assert {rank.exitcode for site in SITES for rank in sites._launches[site][1]} == {0}, "a launcher would restart it"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
-@pytest.mark.parametrize("how, last", [("break", LAST), ("exception", LAST), ("kept zip", LAST), ("loader first", COUNT - 1)])
-def test_without_it_sites_have_one_model_or_an_error(sites, how, last):
-    sites.launch(leaving, wrap=ddp, how=how, last=last, then="")
-    assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
+@pytest.mark.parametrize("how, last, then", [("break", LAST, "close"), ("loader first", COUNT - 1, ""), *((how, LAST, "") for how in WAYS)])
+def test_without_it_every_rank_saves_and_then_fails(sites, how, last, then):
+    sites.launch(leaving, hosts=(0, 1), wrap=ddp, how=how, last=last, then=then)
+    assert told(sites) == 6
 
 
 def adding(rank, ends, delay):
@@ -116,7 +94,6 @@ def test_without_it_that_site_is_told_that_the_members_may_have_left_their_loops
 
 
 def stopping(rank, takes_it_early):
-    note_warnings(rank)
     learner, path = Learner(fsdp(network())).join(delay=1), rank.folder / f"{rank.site}-{dist.get_rank()}.pt"
     parts = learner.diloco, learner.optimizer, learner.schedule
     if path.exists():
@@ -137,11 +114,10 @@ def test_a_checkpoint_that_is_saved_after_a_break_has_all_the_training(sites, ta
     for end in None, alone(COUNT, 2, delay=1):
         sites.job += "-next"
         sites.launch(stopping, hosts=(0, 1), takes_it_early=takes_it_early)
-        assert sites.result() == end and not warned(sites)
+        assert sites.result() == end and not told(sites)
 
 
 def in_several_loops(rank):
-    note_warnings(rank)
     learner = Learner(network()).join()
     iterations = learner.diloco.iterations(COUNT)
     for _ in range(0, COUNT + 1, 4):
@@ -152,7 +128,7 @@ def in_several_loops(rank):
 
 def test_a_loop_that_is_taken_up_again_goes_on_with_the_sites_own_model(sites):
     sites.launch(in_several_loops)
-    assert sites.result() == alone(COUNT) and not warned(sites)
+    assert sites.result() == alone(COUNT) and not told(sites)
 
 
 def with_temperatures(rank, length, temperatures):

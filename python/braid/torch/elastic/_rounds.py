@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import secrets
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
@@ -18,6 +19,7 @@ from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._replica import Buffers
 from ._schedulers import CLAIM_LENGTH, Schedulers
+from ._status import Status, refuse_restart
 from .elastic import Attempt, Elastic
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
@@ -59,6 +61,7 @@ class Rounds(Elastic):
     _replica: Any
 
     def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
+        refuse_restart()
         super().__init__(min_sites, options, schedulers=schedulers, **state)
         self._schedulers, self._common = schedulers, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
@@ -131,6 +134,10 @@ class Rounds(Elastic):
     def warn(self, iteration: int, what: str) -> None:
         if self._is_first_rank:
             log.warning("%s, iteration %d: %s", self.site, iteration, what)
+
+    def fail_at_exit(self, reason: Callable[[], str]) -> Callable[[], None]:
+        """Returns what cancels that. Every rank must call it."""
+        return Status(max(self._site.exchange(secrets.randbits(62))), reason, lambda: self._sync.close(wait=False)).cancel
 
     def at_any_rank(self, holds: bool) -> bool:
         return any(self._site.exchange(holds))

@@ -17,16 +17,13 @@ so nothing depends on seeing one. See journal/diloco.md.
 from __future__ import annotations
 
 import functools
-import multiprocessing.util
 import operator
-import warnings
 from collections.abc import Generator, Iterator, Mapping
 from typing import Any
 
 import torch
 
 from ...errors import BraidError, JobEndedError
-from .._layout import log
 from ._common import Common, Exchange, Outer, copy_all
 from ._progress import Progress
 from ._rounds import Rounds
@@ -172,7 +169,7 @@ class DiLoCo:
     def close(self, *, keep_own: bool = False) -> None:
         """Leave the job. The process's end does so too.
 
-        A process that has left its loop and not called finish() warns at its exit that its model is not the other sites'.
+        A launch that has left its loop and not called finish() ends with status 1, since its model is not the other sites'.
         ``keep_own`` says that this is meant, as when the run is to resume from a checkpoint.
         """
         if keep_own:
@@ -189,14 +186,12 @@ class DiLoCo:
                 self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
             raise
 
-    def _exit_amid_the_run(self) -> None:
-        news = (
+    def _why_it_fails(self) -> str:
+        return (
             f"{self.site} left DiLoCo's loop after {self._progress.next} of {self._count} iterations, before the last sync, "
             "so its model is not the other sites'. Call diloco.finish() after the loop, "
             "or diloco.close(keep_own=True) if that is meant"
         )
-        log.error("%s", news)
-        warnings.warn(news, RuntimeWarning, stacklevel=1)
 
     def _iterations(self) -> Generator[int, None, None]:
         common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
@@ -205,8 +200,7 @@ class DiLoCo:
             progress.others.resume(0, None, False)
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
-        # Unlike atexit's, this call is made in multiprocessing's forked processes too.
-        self._cancel_exit = multiprocessing.util.Finalize(None, self._exit_amid_the_run, exitpriority=0).cancel
+        self._cancel_exit = rounds.fail_at_exit(self._why_it_fails)
         try:
             yield from self._take_rounds(count)
         finally:

@@ -85,6 +85,34 @@ def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     assert not counts and type(schedule).__name__ in reason
 
 
+def losing_the_members(rank):
+    """The members dawdle until north is back, and are lost before its first sync."""
+    model, decay = scheduled()
+    diloco = braid.torch.DiLoCo(model, min_sites=2, inner_steps=ROUND, delay=0, options={"timeout": PATIENT, "patience": PATIENT})
+    for iteration in diloco.iterations(10 * COUNT):
+        if rank.site == "north" and iteration >= 2 * ROUND:
+            rank.stop_once("stopped")
+            rank.note("back")
+            rank.wait("lost")
+        time.sleep(0.2 * (iteration >= 2 * ROUND and not rank.has("back")))
+        while decay.last_epoch < iteration // EPOCH:
+            decay.step()
+    return decay.last_epoch
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: returning-sites-have-no-count")
+def test_a_level_scheduler_is_not_refused_for_the_loss_of_the_members(sites):
+    sites.launch(losing_the_members)
+    sites.wait("stopped")
+    sites.kill("north")
+    sites.launch(losing_the_members, "north")
+    sites.wait("back")
+    sites.kill("east"), sites.kill("west")
+    sites.note("lost")
+    sites.launch(losing_the_members, "east", "west")
+    assert sites.result("north") == COUNT - 1
+
+
 def resuming_amid_a_round(rank, saves_at, min_sites=3):
     """Only east saves, in a round in which the scheduler steps."""
     (model, decay), path = scheduled(), rank.folder / f"{rank.site}.pt"

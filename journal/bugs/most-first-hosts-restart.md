@@ -24,6 +24,8 @@ So a relay that is dead for good costs a wait where it used to bring `ErrJobLost
 **Open.** If a voter of those sites restarts along with them, it may have had the only note, and the job is lost as before. A note at other sites' relays would add a wide-area round trip to every step.
 Notes on disk were weighed again, and not built. To bear one old disk, two must have each note before anyone is told. A site of two relays would then stop for a move of its panel, two seconds, whenever one died, and a site of one would gain nothing.
 A relay cannot record that its disk has hung, so the panel would also have to say which sites save their notes, and move whenever that changed. Each step would wait for a sync.
+`commit/model/saved.pml` tries them, with one voter at each of three sites. Believing the disk splits a step after one old disk (`DISK OLD`), or one that failed to save (`DISK HUNG`).
+Notes at two sites bear an old disk (`WIDE DISK OLD`), but not several that fail to save while steps go on (`WIDE DISK HUNG`). A panel that says which voters save has not been modelled.
 
 **Test.** `TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts`, `commit/notes_test.go` and `TestASurvivorThatHasVotedLearnsTheOutcomeFromTheRelays`. The judges of `TestRandomFaults` and of the simulator
 excuse such a loss only if a relay has restarted. `TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites` is expected to fail.

@@ -33,6 +33,7 @@ func (e *Endpoint) Close() error {
 // them, and closes the endpoint. It owes what was written to streams that were closed, and each job's last outcome. So a
 // program that ends with it loses nothing to an outage or a slow reader. A host whose process has ended is not waited for.
 // But if it ended, at any time, before it had all of a stream that was closed here, the error says so.
+// So it also waits until writers know which of their bytes have arrived here, though giving up on that is no error.
 //
 // It gives up when ctx ends, or on a host that has been silent for longer than patience. It then resets the streams that are
 // left, and its error names the hosts. Only the first call of Shutdown or Close does anything, and others wait for it.
@@ -55,6 +56,10 @@ func (e *Endpoint) Shutdown(ctx context.Context, patience time.Duration) (err er
 		})
 		parting, cancel := context.WithTimeout(context.Background(), partingTime)
 		defer cancel()
+		e.stay(ctx, closeTime, func() (string, bool) { // a writer that has just ended takes some seconds to be seen so
+			untold := e.core.Streams.Untold(time.Now(), patience)
+			return strings.Join(e.describe("word that data has arrived", untold), ""), len(untold) == 0
+		})
 		_ = e.poll(parting, e.core.Quiet) // whoever misses a reset hears from its relays that this process has ended
 		time.Sleep(10 * time.Millisecond) // for the last acknowledgements to leave
 		e.stop()
@@ -66,25 +71,32 @@ func (e *Endpoint) Shutdown(ctx context.Context, patience time.Duration) (err er
 
 // payDebts waits until nothing is owed to any host that is worth waiting for, and returns an error if something still is.
 func (e *Endpoint) payDebts(ctx context.Context, patience time.Duration) error {
-	var owed string
-	paid := func() bool {
+	owed := e.stay(ctx, time.Second, func() (string, bool) {
 		streams, outcomes := e.core.Streams.Owed(), e.core.Collectives.Owed()
-		owed = strings.Join(slices.Concat(e.describe("the data of closed streams", streams), e.describe("a job's last outcome", outcomes)), "; ")
-		return !slices.ContainsFunc(slices.Concat(streams, outcomes), func(h mesh.Host) bool { return time.Since(e.core.Heard(h)) < patience })
-	}
-	for wait := time.Second; ; wait = remindEvery {
-		round, cancel := context.WithTimeout(ctx, wait)
-		err := e.poll(round, paid)
-		cancel()
-		if err == nil || ctx.Err() != nil || e.ended() != nil {
-			break
-		}
-		e.log.Warn("waiting for other hosts before closing", "owed", owed)
-	}
+		owed := strings.Join(slices.Concat(e.describe("the data of closed streams", streams), e.describe("a job's last outcome", outcomes)), "; ")
+		return owed, !slices.ContainsFunc(slices.Concat(streams, outcomes), func(h mesh.Host) bool { return time.Since(e.core.Heard(h)) < patience })
+	})
 	if owed != "" {
 		return fmt.Errorf("close: gave up delivering %s", owed)
 	}
 	return nil
+}
+
+// stay polls until look says that it is done, or ctx ends. After quietFor it logs what is owed, and it returns what was at the last look.
+func (e *Endpoint) stay(ctx context.Context, quietFor time.Duration, look func() (owed string, done bool)) (owed string) {
+	paid := func() (done bool) {
+		owed, done = look()
+		return done
+	}
+	for wait := quietFor; ; wait = remindEvery {
+		round, cancel := context.WithTimeout(ctx, wait)
+		err := e.poll(round, paid)
+		cancel()
+		if err == nil || ctx.Err() != nil || e.ended() != nil {
+			return owed
+		}
+		e.log.Warn("waiting for other hosts before closing", "owed", owed)
+	}
 }
 
 // describe says to whom a thing is owed, if to any. It needs the endpoint locked.

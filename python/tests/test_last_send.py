@@ -25,6 +25,21 @@ def test_the_last_sends_outlast_an_outage(bare_lab, tmp_path, most):
     assert run.statuses() == [0, 0]
 
 
+def test_a_sender_hears_that_its_last_send_arrived_as_an_outage_began(bare_lab, tmp_path):
+    run = Run(bare_lab, tmp_path, "last_sends", ["east", "west"])
+    run.hear("one has come")
+    run.signal("west", signal.SIGSTOP)
+    run.tell("go", 1)
+    sent = int(run.hear("east has finished"))
+    time.sleep(1)  # the message and the stream's end reach the paused agent's socket
+    bare_lab.fault("isolate", "site/east")
+    run.signal("west", signal.SIGCONT)
+    time.sleep(7)  # longer than closing an endpoint waits by itself
+    bare_lab.undo()
+    assert int(run.hear("west has finished")) == sent > 1
+    assert run.statuses() == [0, 0], run.log("east") + run.log("west")
+
+
 def test_a_reader_waits_for_a_paused_sender_and_is_told_of_a_killed_one(bare_lab, tmp_path):
     run = Run(bare_lab, tmp_path, "last_sends", ["east", "west"])
     run.hear("one has come")

@@ -71,6 +71,7 @@ type Mux struct {
 	lost      map[mesh.Host]bool // see Lost
 	// The IDs of streams that are closed and delivered, but may still wait in the far listener's backlog. The far end's next word settles each.
 	unaccepted map[uint64]mesh.Host
+	receipts   map[mesh.Host]*receipts
 
 	send    sendPool
 	receive receivePool
@@ -84,7 +85,8 @@ type opening struct {
 // New returns a mux, and makes it t's handler for streams.
 func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
-		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool), unaccepted: make(map[uint64]mesh.Host)}
+		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool), unaccepted: make(map[uint64]mesh.Host),
+		receipts: make(map[mesh.Host]*receipts)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	t.Handle(transport.TypeStream, m)
 	t.Unqueued = func(to mesh.Site, background bool) int { return *m.send.unsentTo(to, background) }
@@ -287,6 +289,7 @@ func (m *Mux) all() []*Stream {
 // PeerRestarted implements transport.Handler.
 func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
 	maps.DeleteFunc(m.unaccepted, func(_ uint64, peer mesh.Host) bool { return peer == h })
+	delete(m.receipts, h)
 	for _, s := range m.all() {
 		switch {
 		case s.peer != h:
@@ -303,6 +306,7 @@ func (m *Mux) Tick(now time.Time) {
 	if now.Sub(m.mourned) >= mournEvery {
 		m.mourned = now
 		m.mourn(now)
+		m.forgetReceipts(now)
 		m.reviewSenders(now)
 	}
 	if now.Sub(m.swept) < sweepEvery {

@@ -183,7 +183,7 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 func (s *Stream) CloseRead(now time.Time) {
 	if s.established && !s.closed && !s.gone && !s.in.shut && !s.in.complete() {
 		s.in.shut = true
-		s.control(now, kindStop, hasOnly+s.in.next)
+		s.endReading(now, kindStop, hasOnly+s.in.next)
 		s.Notify()
 	}
 }

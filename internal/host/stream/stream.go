@@ -61,9 +61,10 @@ func (s *Stream) abandoned(now time.Time) bool {
 		crowded := s.listener.pending > maxBacklog/2
 		return (crowded || s.listener.closed) && now.Sub(s.created) > halfOpenLife
 	}
-	leftCluster := int(s.peer.ID) >= s.mux.transport.Hosts()[s.peer.Site]
-	return s.closed && leftCluster
+	return s.closed && s.mux.leftCluster(s.peer)
 }
+
+func (m *Mux) leftCluster(h mesh.Host) bool { return int(h.ID) >= m.transport.Hosts()[h.Site] }
 
 func (s *Stream) control(now time.Time, kind byte, number uint64) *transport.Message {
 	return s.mux.sendHead(now, s.peer, s.head(make([]byte, 0, headSize), kind, number))
@@ -159,9 +160,9 @@ func (s *Stream) Close(now time.Time) {
 	switch {
 	case s.gone || s.in.shut:
 	case !s.in.ended || s.in.read < s.in.end:
-		s.control(now, kindStop, 0)
+		s.endReading(now, kindStop, 0)
 	case s.in.end > 0: // its acknowledgements may be lost, and this process may end before it can repeat them
-		s.control(now, kindStop, hasAll)
+		s.endReading(now, kindStop, hasAll)
 	}
 	s.reportLoss()
 	s.dropReceived()
@@ -178,7 +179,7 @@ func (s *Stream) Abandon(now time.Time) { s.reset(now, 1+s.in.next) }
 
 func (s *Stream) reset(now time.Time, number uint64) {
 	if !s.gone && s.peerID != 0 {
-		s.control(now, kindReset, number)
+		s.endReading(now, kindReset, number)
 	}
 	s.closed = true
 	s.fail(net.ErrClosed)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -259,5 +261,35 @@ func TestAWriterThatNeverReadsIsResetOnceTheOtherSideHasGone(t *testing.T) {
 				t.Errorf("its forwarder stopped with %v", err)
 			}
 		})
+	}
+}
+
+// The next two programs do the same for their first mostDrained bytes.
+func TestAProgramThatWritesBeforeItReadsGetsAllThatAStoppedForwarderHadSent(t *testing.T) {
+	uploadEachWay(t, func(t *testing.T, _ string, writer, reader side, size int) {
+		must(0, <-writer.stop(t.Context()))
+		reader.program.SetDeadline(time.Now().Add(2 * remoteLimit))
+		if _, err := reader.program.Write(make([]byte, mostDrained)); err != nil {
+			t.Fatalf("the program could not get as far as reading: %v", err)
+		}
+		if got, err := io.ReadFull(reader.program, make([]byte, size)); err != nil {
+			t.Errorf("it was cut after %d bytes of %d, with %v", got, size, err)
+		}
+	})
+}
+
+func TestAWriterThatNeverReadsIsSoonResetOnceTheOtherForwarderHasStopped(t *testing.T) {
+	known.Issue(t, "forwarder-drops-past-its-limit", "with no error")
+	client, server := slowConnection(t)
+	client.narrow()
+	must(server.program.Write(make([]byte, 512<<10)))
+	server.program.CloseWrite()
+	must(0, <-server.stop(t.Context()))
+	client.program.SetDeadline(time.Now().Add(2 * remoteLimit))
+	switch _, err := client.program.Write(make([]byte, mostDrained)); {
+	case err == nil:
+		t.Error("it has written more than its kernel holds, with no error")
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		t.Error("it is never reset")
 	}
 }

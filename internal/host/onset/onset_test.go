@@ -1,6 +1,10 @@
 package onset
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
 	"testing"
 	"time"
 )
@@ -52,5 +56,28 @@ func TestAWallClockThatStepsBackMakesNoCommandLater(t *testing.T) {
 	command.WallNS += int64(time.Hour)
 	if age := SinceBoot("a").Begin(WithCommand(t.Context(), command.Started())).Age(); age.Most < time.Minute {
 		t.Error("a command that has waited a minute is at most ", age.Most)
+	}
+}
+
+func TestACommandInAnotherTimeNamespaceHasItsAgentsClock(t *testing.T) {
+	if os.Getenv("ONSET_TELL") != "" {
+		json.NewEncoder(os.Stdout).Encode(Tell(time.Now().Add(-time.Minute)))
+		os.Exit(0)
+	}
+	for _, offset := range []int{-1, 86400} {
+		unshare := []string{"--user", "--map-root-user", "--time", "--fork", fmt.Sprint("--boottime=", offset)}
+		if out, err := exec.Command("unshare", append(unshare, "true")...).CombinedOutput(); err != nil {
+			t.Skipf("no time namespace can be made: %v: %s", err, out)
+		}
+		child := exec.Command("unshare", append(unshare, os.Args[0], "-test.run=^"+t.Name()+"$")...)
+		child.Env = append(os.Environ(), "ONSET_TELL=1")
+		var command Command
+		if out, err := child.Output(); json.Unmarshal(out, &command) != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		command.WallNS += int64(time.Hour)
+		if waited := time.Since(command.Started()); waited < time.Minute || waited > time.Hour {
+			t.Errorf("with an offset of %d s, a command that has waited a minute has waited %v", offset, waited)
+		}
 	}
 }

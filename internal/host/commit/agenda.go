@@ -88,6 +88,9 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	}
 	g.leave = d.losses(a, len(g.enter))
 	g.leave &^= d.spared(a, g.leave)
+	if len(g.enter) == 0 && d.needsRevival(a) {
+		g.leave, g.fault = 0, g.fault.or(Fault{a.self, TooFew, "no member can take part"})
+	}
 	doomed := d.site.unheard & a.where(func(m attendee) bool {
 		return a.enough(a.audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})

@@ -52,6 +52,11 @@ func (e *Elastic) readAllNotes(others ...panel.Panel) testimony {
 
 // stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
 func (d *delegate) stateSurvives() bool {
+	return d.survivesWith(func(int) bool { return false })
+}
+
+// survivesWith is that, if some groups are held besides.
+func (d *delegate) survivesWith(held func(group int) bool) bool {
 	e := d.host
 	sites := append(e.record.holders(), d.presentSeat().Hosts)
 	for _, c := range e.post.remotes {
@@ -60,7 +65,7 @@ func (d *delegate) stateSurvives() bool {
 		}
 	}
 	return e.everyGroup(sites, func(group int) bool {
-		return slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
+		return held(group) || slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
 }
 
@@ -233,10 +238,22 @@ func (e *Elastic) beyondRecord(v panel.View) testimony {
 	return unreadable
 }
 
-// abdicates gives up this delegate's seat, if no member can be mended and the job could be revived. The next view would end it.
+// needsRevival reports whether no member can go on or be mended, though the job could be revived. A view without them would end it.
+// The other members' hosts count even if they are in doubt: they are excluded once every delegate has gone.
+func (d *delegate) needsRevival(a *assembly) bool {
+	if a.resigned() != a.all || d.host.record.steps.finished() || d.mendable(a) {
+		return false
+	}
+	others := (a.audible | a.gone) &^ mesh.SetOf(a.self)
+	return d.survivesWith(func(group int) bool {
+		return others&a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0
+	})
+}
+
+// abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
-	if a.resigned() != a.all || e.inDoubt(d.voted) || e.record.steps.finished() || d.mendable(a) || !d.stateSurvives() {
+	if e.inDoubt(d.voted) || !d.needsRevival(a) {
 		return false
 	}
 	e.giveUpSeat()

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -159,5 +160,42 @@ func TestAHostWhoseNewDelegateIsInNoJobMayJoinTheNextRun(t *testing.T) {
 	c.until("it stops", func() bool { return survivor.Err() != nil })
 	if err := survivor.Err(); err != ErrSecond {
 		t.Errorf("it has no successor, and is told %v", err)
+	}
+}
+
+// restartFirst gives a site a new first host, beside the other that it had.
+func (c *club) restartFirst(site mesh.Site) {
+	survivor := c.at(site, 1)
+	c.start(site)
+	c.hosts[c.roster[site][1]] = survivor
+}
+
+// The third site has the first part in reserve. The second part is only at a host of the first site, which has voted.
+func TestTheLastWholeMemberLeavesAJobWhoseStateLivesElsewhere(t *testing.T) {
+	for name, voters := range map[string]mesh.SiteSet{"before it votes": 0, "after it votes": mesh.SetOf(1)} {
+		for delay := range time.Duration(12) {
+			t.Run(fmt.Sprint(name, delay*clubTick), func(t *testing.T) {
+				c := newClub(t, 3)
+				c.relays.hosts = []int{2, 2, 2}
+				c.at(2, 1).Resign(c.now)
+				c.run(time.Second)
+				c.at(2, 1).DropReserve()
+				vote := func(e *Elastic) { e.Vote(c.now, e.Next(), Digest{1, 2}, Labels{}) }
+				holder := c.at(0, 1)
+				c.at(0, 0).Await(c.now, holder.Next())
+				vote(holder)
+				c.each(voters, vote)
+				c.run(time.Second)
+				c.restartFirst(0)
+				c.run(delay * clubTick)
+				c.each(mesh.SetOf(1), func(e *Elastic) { e.Leave(c.now) })
+				c.run(5 * time.Second)
+				if holder.Err() != nil || !holder.InReserve() {
+					t.Fatalf("the only holder of a part keeps no reserve, or is told %v", holder.Err())
+				}
+				c.drawLevel(third)
+				c.until("the job is revived", func() bool { _, seated := c.at(2, 0).View(); return seated })
+			})
+		}
 	}
 }

@@ -65,6 +65,7 @@ type Elastic struct {
 	met        uint64    // the last other founding that it has heard,
 	metAt      time.Time // and since when
 	orphaned   bool      // see revival.go
+	strayedAt  time.Time // when another site last said so, unless this host's delegate has spoken since
 	groups     uint64    // one more than the highest that any host is known to have
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
@@ -538,13 +539,13 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if n.failure == second && (fromDelegate || (n.seated != 0 && n.run == e.views.run && !e.orphaned)) {
 		e.failure = cmp.Or(e.failure, second)
 	}
+	e.hearOfOrphanage(n, fromDelegate)
 	if !fromDelegate {
 		return
 	}
 	e.hearWounds(n)
 	if n.record.round == e.record.round {
 		e.try(n.trial)
-		e.orphaned = n.orphaned
 	}
 	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round, n.spoilt})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
@@ -654,11 +655,14 @@ func (e *Elastic) news() news {
 		postscript: e.cfg.postscriptTo(&e.views.viewNews)}
 }
 
-// ownWord is news for a host that is no contact. A plain host adds whether it has a seat, since its delegate may be away.
+// ownWord is news for a host that is no contact. Since a plain host's delegate may be away, it adds whether it has a seat and
+// has voted, and a delegate adds whether the job is orphaned.
 func (e *Elastic) ownWord() news {
 	n := e.news()
-	if e.delegate == nil {
-		n.standing = standing{seat: e.standing.seat, health: e.standing.health}
+	if d := e.delegate; d != nil {
+		n.orphaned, n.abdicated = e.orphaned && d.site.orphaned, d.revival.abdicated
+	} else {
+		n.standing, n.hasVoted = standing{seat: e.standing.seat, health: e.standing.health}, e.own.voted
 	}
 	return n
 }
@@ -671,6 +675,7 @@ func (e *Elastic) tellDelegate() {
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {
+		e.orphaned = e.orphaned && (e.strayedAt.IsZero() || e.post.now.Sub(e.strayedAt) < keepTime)
 		e.post.askAround(e.ownWord(), e.own.opened) // without its delegate, a host can still learn its fate
 	}
 }

@@ -242,7 +242,7 @@ func (e *Elastic) followMend(next *record) {
 func (e *Elastic) hearWounds(n *notice) {
 	e.outlived = n.wounds.outlived
 	mended := n.wounds.mending && e.standing.health == resigned && !e.own.voted
-	if n.record.round == e.record.round && e.standing.seat != 0 && (mended || n.abdicated || (n.orphaned && !e.inDoubt(e.own.voted))) {
+	if n.record.round == e.record.round && e.standing.seat != 0 && mended {
 		e.giveUpSeat()
 	}
 }

@@ -33,6 +33,7 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
 				return panel.View{}, false
 			}
+			d.revival.proposed = true
 			return v.successor(e.cfg.marked(r.draft()), func(site mesh.Site) *viewNews {
 				seat, _ := r.seatOf(site)
 				return e.newsFrom(seat.Hosts[0])

@@ -86,8 +86,13 @@ func (e *Elastic) ownReserve() hostList {
 
 // noteReserve takes in a host's own word that it has the state, in reserve or with a seat. It gives that to other sites while its first host is away.
 func (d *delegate) noteReserve(from mesh.Host, n *notice) {
-	if n.record.job == d.host.record.job && n.place != 0 && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)) {
-		d.reserves[from] = d.host.post.now
+	e, r := d.host, &d.revival
+	r.strays = slices.DeleteFunc(r.strays, func(h mesh.Host) bool { return h == from })
+	if n.record.job == e.record.job && n.place != 0 && n.failure == healthy && (len(n.inReserve) > 0 || (n.standing.seat != 0 && n.standing.health != resigned)) {
+		d.reserves[from] = e.post.now
+		if n.standing.seat != 0 && n.record.round == e.record.round && e.inDoubt(n.hasVoted) {
+			r.strays = append(r.strays, from)
+		}
 	} else {
 		delete(d.reserves, from)
 	}
@@ -99,8 +104,8 @@ func (d *delegate) mayKeep(hosts []mesh.Host, group int) bool {
 	if holder.Site == p.cfg.Self.Site {
 		return slices.Contains(d.inReserve(), holder)
 	}
-	if p.now.Sub(d.reserves[holder]) < keepTime {
-		return true
+	if r := &d.revival; p.now.Sub(d.reserves[holder]) < keepTime {
+		return r.abdicated || r.urgent || !slices.Contains(r.strays, holder)
 	}
 	c := cmp.Or(p.speaker(holder.Site), p.remote(hosts[0]))
 	if c == nil || p.now.Sub(c.heard) >= keepTime {

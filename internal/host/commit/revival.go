@@ -15,6 +15,7 @@ import (
 // reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
 // fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
 // A host that has voted can be excluded only then. If its part is needed, its site fences the old run at once, and leaves the rest to the heir.
+// While a host's own delegate is away, the other sites' do all that for it.
 
 // revival is a delegate's part in that, in one round.
 type revival struct {
@@ -22,8 +23,11 @@ type revival struct {
 	founding  *naming.Founding
 	fencing   bool // that founding only fences
 	failed    bool
+	proposed  bool // the panel may have accepted a next view of its making
 	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
-	urgent    bool // some part is only at hosts of its site that are in doubt
+	urgent    bool // some part is only at hosts in doubt, which are of its site or are strays
+
+	strays hostList // other sites' hosts in doubt, which have turned to it since their own delegates are away
 }
 
 // mayCommit reports whether a record has seats enough.
@@ -119,7 +123,7 @@ func (d *delegate) reviewDoubts(a *assembly) {
 		return
 	}
 	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated })
-	r.urgent = !r.abdicated && slices.ContainsFunc(d.hosts(), d.doubts) && (r.urgent || !d.stateSurvives())
+	r.urgent = !r.abdicated && (len(r.strays) > 0 || slices.ContainsFunc(d.hosts(), d.doubts)) && (r.urgent || !d.stateSurvives())
 	d.site.abdicated = r.abdicated
 }
 
@@ -251,9 +255,10 @@ func (d *delegate) needsRevival(a *assembly) bool {
 }
 
 // abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
+// One that has proposed a view first learns which was chosen, since no heir could tell that nothing had committed there.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
-	if e.inDoubt(d.voted) || !d.needsRevival(a) {
+	if e.inDoubt(d.voted) || d.revival.proposed || !d.needsRevival(a) {
 		return false
 	}
 	e.giveUpSeat()
@@ -263,3 +268,20 @@ func (d *delegate) abdicates(a *assembly) bool {
 
 // inDoubt reports whether the open step may commit, for all that is known from one vote.
 func (e *Elastic) inDoubt(voted bool) bool { return voted && e.mayCommit(&e.record) }
+
+// hearOfOrphanage takes in what a delegate has found, and excludes this host if the open step cannot commit with it.
+func (e *Elastic) hearOfOrphanage(n *notice, fromDelegate bool) {
+	switch {
+	case e.delegate != nil || n.record.round != e.record.round:
+		return
+	case fromDelegate:
+		e.orphaned, e.strayedAt = n.orphaned, time.Time{}
+	case n.orphaned && n.failure == healthy && !n.leaving && n.run == e.views.run && !e.post.hears(e.post.locals[0]):
+		e.orphaned, e.strayedAt = true, e.post.now
+	default:
+		return
+	}
+	if e.standing.seat != 0 && (n.abdicated || (n.orphaned && !e.inDoubt(e.own.voted))) {
+		e.giveUpSeat()
+	}
+}

@@ -126,7 +126,6 @@ func TestTwoSitesThatBeginARevivalApartEndNeitherTheJobNorEachOther(t *testing.T
 }
 
 func TestAJobIsRevivedFromAHostWhoseFirstHostStaysAway(t *testing.T) {
-	known.Issue(t, "revival-waits-for-a-first-host", "it never came about that a step commits")
 	s := begin(t, cluster(2, 2, 2))
 	j := s.trainElastic(1, 1000, 20*time.Second)
 	s.wait(time.Second)

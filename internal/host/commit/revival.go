@@ -23,6 +23,7 @@ type revival struct {
 	founding  *naming.Founding
 	fencing   bool // that founding only fences
 	failed    bool
+	leaps     bool // an idle view has used the next era's numbers
 	proposed  bool // the panel may have accepted a next view of its making
 	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
 	urgent    bool // some part is only at hosts in doubt, which are of its site or are strays
@@ -148,18 +149,22 @@ func (d *delegate) isHeir() bool {
 // revive works towards that run, and reports whether it has begun.
 func (d *delegate) revive(a *assembly) bool {
 	e, r := d.host, &d.revival
-	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.presentSeat()})
+	f, last, leapt := Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}, e.record, r.leaps
+	if leapt {
+		last = last.abandoned(f)
+	}
+	next := last.abandoned(f).reseated(a.all, []Seat{d.presentSeat()})
 	next.kept = 0
 	if r.founding == nil {
 		d.beginFounding(next.delegates)
 	}
 	founding := r.founding
-	if !d.leftAsKnown(founding.Running()) {
+	if !d.leftAsKnown(founding.LikelyViews()) || r.leaps != leapt {
 		return false
 	}
 	run, whole, done := founding.Advance(a.now, e.cfg.marked(next.draft()), make([]naming.Word, 1))
 	d.site.word = founding.Word()
-	if !d.hasStoppedRun() || !done || !e.learn(run, e.views.secret, whole) {
+	if !d.hasStoppedRun() || !done || r.leaps != leapt || !e.learn(run, e.views.secret, whole) {
 		return false
 	}
 	e.views.keeper.Inherit(founding)
@@ -173,7 +178,7 @@ func (d *delegate) endDoubts() {
 		r.fencing = true
 		d.beginFounding(e.record.delegates)
 	}
-	if !d.leftAsKnown(r.founding.Running()) {
+	if !d.leftAsKnown(r.founding.LikelyViews()) {
 		return
 	}
 	r.founding.Fence(e.post.now)
@@ -191,7 +196,10 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 		gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
 		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
 	})
-	d.revival.founding.Follow(e.views.run)
+	d.revival.founding.Follow(e.views.run, func(site mesh.Site) bool {
+		c := e.post.speaker(site)
+		return c == nil || c.latest.revives() || c.latest.record.round > e.record.round
+	})
 }
 
 // hasStoppedRun reports whether that founding has fenced the old run, with no commit that this host does not know of.
@@ -211,9 +219,9 @@ func (d *delegate) outlastsFence() bool {
 }
 
 // leftAsKnown reports whether some views that relays have are known to have decided nothing that a revival would undo. If one may have, that fails.
-func (d *delegate) leftAsKnown(views []panel.View) bool {
+func (d *delegate) leftAsKnown(views []naming.LastView) bool {
 	for _, v := range views {
-		if said := d.host.beyondRecord(v); said != noneNoted {
+		if said := d.beyondRecord(v); said != noneNoted {
 			d.revival.failed = said != unread
 			return false
 		}
@@ -222,7 +230,8 @@ func (d *delegate) leftAsKnown(views []panel.View) bool {
 }
 
 // beyondRecord returns what can be told of a view's commits, beyond those in this host's record.
-func (e *Elastic) beyondRecord(v panel.View) testimony {
+func (d *delegate) beyondRecord(v naming.LastView) testimony {
+	e := d.host
 	r, err := wire.Decode[record](v.State)
 	seat, _ := r.seatOf(e.cfg.Self.Site)
 	switch own := &e.record; {
@@ -233,8 +242,12 @@ func (e *Elastic) beyondRecord(v panel.View) testimony {
 	case Jumps(r.round, own.round), seat.delegate == e.post.incarnation && len(r.seats) == 1: // one that is long past, or its own from an earlier try
 		return noneNoted
 	case Jumps(own.round, r.round) || Jumps(own.steps.next, r.steps.next):
-		return unreadable
-	case !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.stamp):
+		if !v.Idle || Jumps(nextEra(own.round), r.round) || Jumps(nextEra(own.steps.next), r.steps.next) {
+			return unreadable
+		}
+		d.revival.leaps = true
+		return noneNoted
+	case v.Idle || !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.stamp):
 		return noneNoted
 	case v.Number == e.views.stamp.View: // it has missed a move
 		return e.readAllNotes(v.Panels...)
@@ -255,7 +268,7 @@ func (d *delegate) needsRevival(a *assembly) bool {
 }
 
 // abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
-// One that has proposed a view first learns which was chosen, since no heir could tell that nothing had committed there.
+// One that has proposed a view first learns which was chosen, since an heir cannot always tell that nothing has committed there.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
 	if e.inDoubt(d.voted) || d.revival.proposed || !d.needsRevival(a) {

@@ -235,7 +235,8 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 		return false
 	}
 	found := slices.DeleteFunc(f.search.abandoned(), func(run panel.RunID) bool { return run == f.word.Run })
-	if f.keepsVigil(now, found) {
+	f.wait = f.yield()
+	if f.wait.Exists() || f.keepsVigil(now, found) {
 		return false
 	}
 	f.word.Stage, f.word.Found = claimed, found[:min(len(found), mostFound)]

@@ -1,0 +1,158 @@
+package commit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// lastProposal leaves the last site out, restarts the first host of all the rest but one, and returns that one's site as it asks
+// the panel to accept a view. Only the relays of some sites get that question.
+func lastProposal(t *testing.T, sites mesh.Site, accepting mesh.SiteSet) (c *club, last, heir mesh.Site) {
+	c, last, heir = newClub(t, sites), sites-2, sites-1
+	c.relays.hosts = []int{2, 2, 2, 2}[:sites]
+	c.at(heir, 1).Resign(c.now)
+	c.run(time.Second)
+	asked := false
+	c.relays.misses = func(site mesh.Site, _ uint8, q panel.Question) bool {
+		asked = asked || q.Verb == panel.Accept
+		return q.Verb == panel.Accept && !accepting.Has(site)
+	}
+	for site := range last {
+		c.restartFirst(site)
+	}
+	c.until("a view is proposed", func() bool { return asked })
+	return c, last, heir
+}
+
+func (c *club) seated(site mesh.Site) bool {
+	_, seated := c.at(site, 0).View()
+	return seated
+}
+
+func TestAJobOutlivesALastFirstHostThatDiesAsItsNextViewIsAccepted(t *testing.T) {
+	for _, sites := range []mesh.Site{3, 4} { // with four, that view passes over an era
+		for accepting := range mesh.SiteSet(1) << (sites - 1) {
+			t.Run(fmt.Sprint(sites, accepting.Sites()), func(t *testing.T) {
+				c, last, heir := lastProposal(t, sites, accepting)
+				proposed := c.at(last, 0).Next()
+				if sites == 4 {
+					proposed = nextEra(proposed)
+				}
+				c.restartFirst(last)
+				c.run(time.Second)
+				c.drawLevel(mesh.SetOf(heir))
+				c.until("the job is revived", func() bool { return c.seated(heir) })
+				c.run(time.Second)
+				if next := c.at(heir, 0).Next(); accepting&(1<<last-1) != 0 && !Jumps(proposed, next) {
+					t.Errorf("it goes on at step %d, and the view that was accepted at %d", next, proposed)
+				}
+				c.vote(mesh.SetOf(heir))
+				for h, e := range c.hosts {
+					if e.Err() != nil || e.Commits() != 1 {
+						t.Errorf("%v knows of %d commits, and is told %v", h, e.Commits(), e.Err())
+					}
+				}
+			})
+		}
+	}
+}
+
+// The last member commits in its next view, and no host that lives has heard of either. Only its own relays have stored that view.
+func TestAJobIsNotRevivedFromBeforeACommitInAViewThatSeemsOnlyAccepted(t *testing.T) {
+	for name, hide := range map[string]func(c *club, last mesh.Site){
+		"they answer only the fence": func(*club, mesh.Site) {},
+		"their disks are put back": func(c *club, last mesh.Site) {
+			c.relays.wipe(last, 0)
+			c.relays.wipe(last, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, last, heir := lastProposal(t, 3, pair)
+			c.drops = func(from, to mesh.Host) bool { return from.Site == last && to.Site != last }
+			c.relays.misses = func(site mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.Store && site != last }
+			c.run(20 * clubTick)
+			c.vote(mesh.SetOf(last))
+			if c.at(last, 0).Commits() != 1 {
+				t.Fatal("the last member did not commit")
+			}
+			view := c.at(heir, 0).views.stamp
+			c.relays.lie = func(q panel.Question, a *panel.Answer) {
+				if a.Voter.Site == last && q.Verb != panel.Fence && a.Stamp.After(view) {
+					a.Records, a.Stamp, a.Note = nil, view, panel.Note{View: view.View, Sealed: true}
+				}
+			}
+			c.start(last)
+			c.drops, c.relays.misses = nil, nil
+			c.run(time.Second)
+			hide(c, last)
+			c.drawLevel(mesh.SetOf(heir))
+			c.run(keepTime)
+			if err := c.at(heir, 0).Err(); c.seated(heir) || err == nil {
+				t.Errorf("the site that missed the commit is told %v", err)
+			}
+		})
+	}
+}
+
+func TestOneOfTwoHeirsThatCannotHearEachOtherRevivesTheJob(t *testing.T) {
+	// With misses, each one's claim takes so long that both find the other's.
+	for _, misses := range []bool{false, true} {
+		for lead := range time.Duration(8) {
+			for _, order := range [][]mesh.Site{{2, 3}, {3, 2}} {
+				t.Run(fmt.Sprint(misses, order, 3*lead*clubTick), func(t *testing.T) {
+					c := rivalHeirs(t)
+					c.relays.misses = func(site mesh.Site, _ uint8, q panel.Question) bool {
+						return misses && q.Verb == panel.Claim && site < 2
+					}
+					c.each(mesh.SetOf(order...), func(e *Elastic) { e.Hold(c.now, 0) })
+					c.run(20 * clubTick)
+					for _, site := range order {
+						c.each(mesh.SetOf(site), func(e *Elastic) { e.Ready(c.now) })
+						c.run(3 * lead * clubTick)
+					}
+					c.run(2 * time.Second)
+					c.relays.misses = nil
+					c.wantOneHeir()
+				})
+			}
+		}
+	}
+}
+
+func (c *club) wantOneHeir() {
+	c.t.Helper()
+	c.until("the job is revived", func() bool { return c.seated(2) || c.seated(3) })
+	c.run(keepTime)
+	c.vote(mesh.SetOf(2, 3))
+	if a, b := c.at(2, 0), c.at(3, 0); a.Commits()+b.Commits() != 1 {
+		c.t.Errorf("the heirs have committed %d and %d steps, and are told %v and %v", a.Commits(), b.Commits(), a.Err(), b.Err())
+	}
+}
+
+// stallAnHeir has the last site's first host cut off once it has claimed the name, and then the third site draw level.
+func stallAnHeir(t *testing.T) *club {
+	c := rivalHeirs(t)
+	c.drawLevel(mesh.SetOf(3))
+	c.relays.ignored = panel.Fence
+	c.until("it has claimed the name", func() bool { return c.at(3, 0).delegate.site.word.Stage != 0 })
+	c.relays.ignored, c.cut[c.roster[3][0]] = 0, true
+	c.drawLevel(third)
+	return c
+}
+
+func TestAnHeirGoesOnWithoutARivalThatStaysAway(t *testing.T) { stallAnHeir(t).wantOneHeir() }
+
+func TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob(t *testing.T) {
+	known.Issue(t, "two-heirs-revive-one-job", "never came about that the job is revived")
+	c := stallAnHeir(t)
+	c.until("its rival has given up on it", func() bool { return c.at(2, 0).delegate.site.word.Stage != 0 })
+	c.cut = map[mesh.Host]bool{c.roster[2][0]: true}
+	c.run(time.Second)
+	clear(c.cut)
+	c.wantOneHeir()
+}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,40 @@ func TestAJobIsNotRevivedFromBeforeACommitInAViewThatSeemsOnlyAccepted(t *testin
 			c.run(keepTime)
 			if err := c.at(heir, 0).Err(); c.seated(heir) || err == nil {
 				t.Errorf("the site that missed the commit is told %v", err)
+			}
+		})
+	}
+}
+
+// A sole member's only voter falls silent as another relay starts. That one is lost with the member's hosts, and the voter is heard again.
+func TestAJobIsNotRevivedFromBeforeACommitOnAPanelThatNoOtherRelayKnows(t *testing.T) {
+	for name, told := range map[string]bool{"no other site is told": false, "they are": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newClub(t, 3)
+			c.relays.hosts = []int{2, 2, 2}
+			c.relays.stop(0, 1)
+			c.run(10 * time.Second)
+			c.each(mesh.SetOf(1, 2), func(e *Elastic) { e.Resign(c.now) })
+			c.run(5 * time.Second)
+			c.drops = func(from, to mesh.Host) bool { return from.Site == 0 && to.Site != 0 }
+			c.relays.misses = func(site mesh.Site, relay uint8, q panel.Question) bool {
+				return (site == 0 && relay == 0) || (site != 0 && q.Verb == panel.Store && !told)
+			}
+			c.relays.start(0, 1)
+			c.run(10 * time.Second)
+			commits := c.vote(mesh.SetOf(0))
+			if wait := c.at(0, 0).Suspect(c.now); commits == 0 && (told || !strings.Contains(wait.Detail, "relay 0 of site0")) {
+				t.Errorf("the member waits for %v", wait)
+			}
+			c.relays.stop(0, 1)
+			c.relays.at[0][0].HostEnded(panel.Process{Host: c.roster[0][0], ID: c.at(0, 0).cfg.Process})
+			c.start(0)
+			c.mail, c.drops, c.relays.misses = nil, nil, nil
+			c.run(time.Second)
+			c.drawLevel(mesh.SetOf(1))
+			c.run(keepTime)
+			if c.seated(1) != (commits == 0) {
+				t.Errorf("the member has committed %d steps, and it is %v that a site which knows of none has a seat", commits, c.seated(1))
 			}
 		})
 	}

@@ -230,7 +230,7 @@ func (v *views) unlisted(voter panel.Voter) bool {
 // move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
 // A member that requires the new panel has told of its commits too. So the state that goes with that panel alone has all that were noted only on the old.
 func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews, draft func() panel.View) {
-	required, stale := true, false
+	required, stale := !v.keeper.DropWait(v.present).Exists(), false
 	for _, seat := range v.present.Seats {
 		n := newsOf(seat.Delegate.Host.Site)
 		if n == nil || !n.sameView(&v.viewNews) || n.sealed != v.sealed {
@@ -326,6 +326,9 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 // changeWait returns the relays that a change of view has long been waiting for, if it has.
 func (v *views) changeWait(cfg *Config) Fault {
 	noted := cfg.awaiting(v.notes.overdue, "relays may know if the last step committed; if they are dead, start or remove them")
+	if len(v.present.Seats) > 0 && v.present.Seats[0].Delegate.Host == cfg.Self {
+		noted = noted.or(cfg.faultOf(v.keeper.DropWait(v.present)))
+	}
 	if v.wished != change {
 		return noted
 	}

@@ -189,6 +189,22 @@ func (k *Keeper) SuccessorWait(v panel.View) Wait {
 	return wait
 }
 
+// DropWait returns why an elastic run may not drop the older of a view's two panels yet, if it may not.
+// An heir that heard of no move would read the old voters' notes alone, and so miss every commit since.
+func (k *Keeper) DropWait(v panel.View) Wait {
+	if !k.cfg.Elastic || len(v.Panels) < 2 {
+		return Wait{}
+	}
+	knows := func(old panel.Voter) bool {
+		stays := slices.ContainsFunc(v.Panels[1].Voters, func(voter panel.Voter) bool { return relayOf(voter) == relayOf(old) })
+		return stays || !v.Stamp().After(k.wordOf(relayOf(old)).stamp)
+	}
+	if slices.ContainsFunc(v.Panels[0].Voters, knows) {
+		return Wait{}
+	}
+	return k.awaitWord("the job moves to other relays; start them", k.unspread(v))
+}
+
 // unshared returns the relays of which one must store the view before it commits anything, if only one disk may know that it was chosen.
 func (k *Keeper) unshared() []relay {
 	if !k.chosenByOne {

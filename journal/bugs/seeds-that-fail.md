@@ -20,9 +20,11 @@
 **`TestSuccessionSeeds` 100: the judge was wrong.** Host 2/0 lost power in commit 67. Its new process had caught up to 58 when the sole member was killed, so no live host had its groups after 67.
 The judge took any fetch for proof that a site had the state. `stateIsGone` now asks whether such a host ever reached the last commit. With that the seed passes on 9b6e217f, and the planted `lost-job` and `lost-by-one-disk` are still caught.
 
-**`TestElasticSeeds` 356: Braid is wrong, and this is open.** The members were sites 1 and 3. A spare stood in for 1/0, and 1/1 was in doubt, having voted. Then site 3 left, without voting. Host 2/0 had two groups in reserve, and 1/1 had the third.
+**`TestElasticSeeds` 356: Braid was wrong.** The members were sites 1 and 3. A spare stood in for 1/0, and 1/1 was in doubt, having voted. Then site 3 left, without voting. Host 2/0 had two groups in reserve, and 1/1 had the third.
 `delegate.inReserve` omits a host in doubt until every member's delegate has gone, and site 3's still had its seat. So `abdicates` found that no state would survive, and site 3 ended the job with an empty view.
 
 With `stateSurvives` taken out of `abdicates`, the job is revived and the seed passes. That is no fix, since the last member to leave must still end a job whose state is gone.
-A member that has not voted should count the other members' hosts that are in doubt, as the step cannot commit without it. Listing them in `inReserve` at all times changes the whole run, so that trial showed nothing.
-The seed passes on 431bd2b2, where the cause remains.
+Listing the hosts in doubt in `inReserve` at all times changes the whole run, so that trial showed nothing.
+
+The fix is `needsRevival`. The last member counts the other members' hosts that are in doubt, since they are excluded once every first host has gone. If it has voted itself, it first ends the step with the seats as they are.
+The seed had passed since 431bd2b2, with the cause still there. `TestTheLastWholeMemberLeavesAJobWhoseStateLivesElsewhere` shows it directly.

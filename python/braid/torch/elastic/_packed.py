@@ -21,6 +21,10 @@ Tensor = torch.Tensor
 
 _PIECE = 16 << 20  # bytes that leave a GPU at once
 
+# What pickle needs for NumPy's numbers and arrays, and for empty bytes. A rate may become such a number long after the start.
+_HARMLESS: set[Any] = {bytes, np.dtype, np.ndarray, np.float64().__reduce__()[0], np.empty(0).__reduce__()[0]}
+_HARMLESS |= {type(np.dtype(code)) for code in np.typecodes["All"] if code not in "OV"}  # those may hold any object
+
 
 def _is_plain(tensor: Tensor) -> bool:
     """Whether its memory has no gaps, and says all that there is to say."""
@@ -61,7 +65,9 @@ class Packed:
 def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
     """The description, and tensors on the CPU that share no memory with the bytes."""
     start = 8 + int.from_bytes(data[:8].tobytes(), "little")
-    description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
+    # The block's end forbids all that it was given, even what the script had allowed.
+    with torch.serialization.safe_globals(list(_HARMLESS.difference(torch.serialization.get_safe_globals()))):
+        description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
     for number, (shape, stride, dtype) in layouts.items():
         tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
         raw(tensor).copy_(torch.from_numpy(data[start : start + tensor.nbytes]))

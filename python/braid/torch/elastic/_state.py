@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import hashlib
 import itertools
 from dataclasses import replace
 from typing import Any, Callable, Iterator, Mapping, Protocol
@@ -132,11 +133,18 @@ def _name_of(mesh: Any) -> str:
 
 
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Tensors, and values whose repr() is the same wherever they are equal. A device is each rank's own."""
     if isinstance(value, (Mapping, list, tuple)):
         for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
             yield from _leaves(f"{name}.{key}", item)
-    elif isinstance(value, (Tensor, int, float, str)):
+    elif isinstance(value, (Tensor, int, float, complex, str, torch.dtype, np.generic)):
         yield name, value
+    elif isinstance(value, (set, frozenset)):  # whose order differs between processes
+        yield name, sorted(digest(_digests({"": item})) for item in value)
+    elif isinstance(value, (bytes, bytearray)):
+        yield name, hashlib.sha256(value).digest()
+    elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        yield name, (value.dtype.str, value.shape, hashlib.sha256(value.tobytes()).digest())
 
 
 def _named(dicts: Mapping[str, Any]) -> list[tuple[str, Any]]:
@@ -144,7 +152,7 @@ def _named(dicts: Mapping[str, Any]) -> list[tuple[str, Any]]:
 
 
 def _digests(dicts: Mapping[str, Any]) -> Digests:
-    return [(name, digest(value)) for name, value in _named(dicts)]
+    return [(name, digest((name, digest(value)))) for name, value in _named(dicts)]
 
 
 def _replaced(kind: type, replacement: Callable[[Any], Any], state: Any) -> Any:

@@ -248,7 +248,7 @@ class Elastic:
         self._check_last_attempt()  # which the loop may have been left amid
         self._begin_epoch(call)
         while self._get_ready(iterations):
-            self._guard.measure(self._state.named)
+            self._guard.measure(self._state.digests)
             epochs.stamp(self._iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
             self._replica.begin()
             self._sync.riders[self] = self._ride

@@ -1,0 +1,13 @@
+# Elastic did not compare bytes, sets or keys
+
+**Found by** reading, and then shown on three sites.
+
+**Showed.** Sites whose states held different bytes or sets ran to the end with no error. So did a site whose `load_state_dict()` ignored its bytes. Complex numbers, dtypes and NumPy's values were skipped too, and between sites `{"a": 1}` passed for `{"b": 1}`.
+
+**Cause.** `_leaves()` yielded only tensors, real numbers and strings, and the guard compared values without their names.
+
+**Fix.** Those kinds are digested too, a set in no order, and each digest covers its name. Devices are left out, since each rank has its own. So are objects of classes that the script has allowed, whose pickles may differ where they are equal.
+
+**Cost.** A part that pickles itself to other bytes after a load is now refused, as the manual said.
+
+**Test.** `test_elastic_values.py`.

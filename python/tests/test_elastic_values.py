@@ -1,0 +1,82 @@
+"""Every kind of value in an elastic job's state is handed over, and compared. See sites.py."""
+
+# ruff: noqa: F811 (the fixture is imported)
+
+import numpy as np
+import pytest
+import torch
+from sites import Trainer, failed, sites  # noqa: F401
+from test_elastic_state import Forgetful, Held, relaunch_north
+
+from braid.torch.elastic._packed import Packed, unpack
+from braid.torch.elastic._state import _digests
+
+PAIRS = {
+    "bytes": (b"one", b"two"),
+    "bytearray": (bytearray(b"one"), bytearray(b"two")),
+    "set": ({"a", "b", (1, 2)}, {"a", "b", (1, 3)}),
+    "complex": (1j, 2j),
+    "dtype": (torch.float16, torch.bfloat16),
+    "key": ({"a": 1}, {"b": 1}),
+    "NumPy scalar": (np.float32(1), np.float32(2)),
+    "NumPy array": (np.zeros(2000), np.eye(1, 2000, 1000)[0]),
+}
+
+
+@pytest.mark.parametrize("kind", PAIRS)
+def test_values_that_differ_have_other_digests(kind):
+    one, other = ([number for _, number in _digests({"held": value})] for value in PAIRS[kind])
+    assert one != other
+
+
+def test_the_order_of_a_set_or_of_an_arrays_memory_does_not_count():
+    one, other, matrix = {0, 8}, {8, 0}, np.arange(6).reshape(2, 3)
+    assert list(one) != list(other)
+    assert _digests({"set": one, "array": matrix}) == _digests({"set": other, "array": np.asfortranarray(matrix)})
+
+
+def test_values_arrive_as_they_were_and_what_the_script_has_allowed_stays_so():
+    values = [*PAIRS.values(), b"", set(), np.empty(0), {np.int64(3): np.bool_(True)}, np.random.RandomState(0).get_state()]
+    with torch.serialization.safe_globals([np.ndarray]):
+        allowed = set(torch.serialization.get_safe_globals())
+        arrived, _ = unpack(Packed(values, {}).whole())
+        assert set(torch.serialization.get_safe_globals()) == allowed
+    np.testing.assert_equal(arrived, values)
+    assert _digests({"values": arrived}) == _digests({"values": values})
+
+
+def drifting(rank, kind):
+    held = Held(PAIRS[kind][0])
+    Trainer().join(3, held=held).train(2, lambda attempt: held.load_state_dict(PAIRS[kind][rank.site == "north"]))
+
+
+@pytest.mark.parametrize("kind", ["bytes", "set"])
+def test_sites_whose_values_differ_are_told(sites, kind):
+    sites.launch(drifting, kind=kind)
+    assert failed(sites.ends(), "DivergedError", "held at north")
+
+
+def loading_badly(rank):
+    Trainer().join(2, held=Forgetful(PAIRS["bytes"][rank.site == "north"])).train(2)
+
+
+def test_a_site_that_does_not_load_its_bytes_stops(sites):
+    sites.launch(loading_badly)
+    assert failed(sites.ends("north"), "BraidError", "held is not what east saved")
+
+
+def with_a_rate_from_numpy(rank):
+    """It is a Python number at the start."""
+    trainer = Trainer()
+    schedule = torch.optim.lr_scheduler.LambdaLR(trainer.optimizer, lambda step: np.cos(step / 4) if step else 1.0)
+    for attempt in trainer.join(3, schedule=schedule).elastic.attempts(4):
+        if rank.site == "north" and attempt.iteration == 2:
+            rank.stop_once("there")
+        if trainer.take(attempt):
+            schedule.step()
+    return schedule.get_last_lr(), trainer.weights()
+
+
+def test_a_site_returns_though_numpy_has_worked_out_the_rate(sites):
+    relaunch_north(sites, with_a_rate_from_numpy)
+    assert sites.result("north")[0] == [0.01 * np.cos(1)] and sites.result()

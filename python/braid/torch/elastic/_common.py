@@ -25,6 +25,8 @@ Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
 
 _PART = 8 << 20  # elements in one collective, which bounds what its work inside a site takes of the GPU
+# What a sync does with a weight: the most that it needs at any rank of any member.
+_LEAVE, _AVERAGE, _STEP = range(3)
 
 
 def _reshard(model: torch.nn.Module) -> None:
@@ -100,6 +102,7 @@ class Common:
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed = Fixed(model)
         self.early_end: tuple[int, int] | None = None
+        self._as_synced: dict[str, int] = {}  # the digests of the site's own weights that were frozen at their last sync
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -146,6 +149,23 @@ class Common:
         self.iteration, self.unstepped = state["iteration"], set(state["unstepped"].splitlines())
         self.early_end = state.get("early_end")
 
+    def need_of(self, name: str) -> int:
+        """The outer optimizer would go on moving a frozen weight. But a script may freeze one only between its steps."""
+        parameter = self._trained[name]
+        if parameter.requires_grad:
+            return _STEP
+        if torch.equal(local(parameter), local(self.weights[name]).to(parameter.dtype)):
+            return _LEAVE
+        return _AVERAGE if self._as_synced.get(name) == digest(parameter) else _STEP
+
+    def note_sync(self, name: str) -> None:
+        if not self._trained[name].requires_grad:
+            self._as_synced[name] = digest(self._trained[name])
+
+    def is_unsynced(self, leaf: str) -> bool:
+        """Whether that part of the job's state is a parameter of which there is no copy."""
+        return leaf.removeprefix("common.tensors.") in self._frozen
+
     def before_step(self, outer: torch.optim.Optimizer, make: Outer, names: Iterable[str]) -> None:
         """Until a weight's first step, its state only holds a place. Adam would count the step that made that."""
         if first := self.unstepped.intersection(names):
@@ -171,6 +191,11 @@ class Exchange:
         self._sent = {name: local(own[name]).clone() for names in self._fragments for name in names}
         self._lengths = [sum(self._sent[name].numel() for name in names) for names in self._fragments]
         self._buffers = [own[name].clone() for name in common.buffers]
+        self._needs = [
+            common.need_of(name) if done or common.iteration == 0 else _LEAVE
+            for names, done in zip(self._fragments, self._work)
+            for name in names
+        ]
 
     @torch.no_grad()
     def collectives(self) -> Iterator[Collective]:
@@ -182,27 +207,34 @@ class Exchange:
         for moves, work in zip(self._moves.split(self._lengths), self._work):
             if not work:
                 moves.zero_()
-        self._mean_work, self._most_work = (torch.tensor(self._work, dtype=torch.float64, device="cpu") for _ in range(2))
+        self._mean_work = torch.tensor(self._work, dtype=torch.float64, device="cpu")
+        self._maxima = torch.tensor([*self._work, *self._needs], dtype=torch.float64, device="cpu")
         size = sum(common.weights[name].numel() for name in self._sent)  # which all ranks know, though their shards differ
         for part in self._moves.tensor_split(1 + size // common.teams // _PART):
             yield replace(_collectives.all_reduce([part], "avg"), blank=0.0).in_teams(common.teams, f"a fragment of {size}")
         yield _collectives.all_reduce([self._mean_work], "avg")
-        yield _collectives.all_reduce([self._most_work], "max")
+        yield _collectives.all_reduce([self._maxima], "max")
 
     @torch.no_grad()
     def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool, just_synced: list[str]) -> None:
         """After the commit the model goes to the new common weights, but for a share of its own to ``keep``.
 
         Weights that were ``just_synced`` are only averaged: a second outer step would be all momentum.
+        So are those that every member has frozen and left alone since their last sync. The sites then keep no share of those.
         """
         common, own = self._common, self._common.own()
         moves: dict[str, Tensor] = {}
-        shares = (self._mean_work / self._most_work).nan_to_num().round(decimals=12).tolist()  # equal work gives exactly 1
+        most_work, most_needs = self._maxima.tensor_split([len(self._work)])
+        needs = dict(zip(self._sent, most_needs.tolist()))
+        shares = (self._mean_work / most_work).nan_to_num().round(decimals=12).tolist()  # equal work gives exactly 1
         for names, part, share in zip(self._fragments, self._moves.split(self._lengths), shares):
             if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
                 moves.update(zip(names, part.div_(share or 1).split([self._sent[name].numel() for name in names])))
-        for name in moves.keys() & just_synced:
-            local(common.weights[name]).sub_(moves.pop(name).view(self._sent[name].shape))
+        frozen = {name for name in moves if needs[name] != _STEP}
+        for name in moves.keys() & {*just_synced, *frozen}:
+            move = moves.pop(name).view(self._sent[name].shape)
+            if needs[name] != _LEAVE:
+                local(common.weights[name]).sub_(move)
         if moves:
             common.before_step(outer, make, moves)
             for name, move in moves.items():
@@ -211,6 +243,10 @@ class Exchange:
             outer.step()
             outer.zero_grad()
         copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
-        for name in self._sent:
-            weight = local(common.weights[name])
-            local(own[name]).copy_(weight.lerp(local(own[name]).to(weight.dtype), keep * has_trained))
+        for name, sent in self._sent.items():
+            weight, mine = local(common.weights[name]), local(own[name])
+            if name in frozen:  # but perhaps trained again while it travelled
+                mine.copy_(weight.add(mine.to(weight.dtype) - sent, alpha=keep * has_trained))
+            else:
+                mine.copy_(weight.lerp(mine.to(weight.dtype), keep * has_trained))
+            common.note_sync(name)

@@ -9,7 +9,7 @@ from typing import Any
 from torch import Tensor
 
 from ..._arrays import Bytes
-from ...errors import JobLostError
+from ...errors import DivergedError, JobLostError
 from ...job import Job
 from .._layout import log
 from .._steps._work import Work
@@ -21,6 +21,10 @@ from ._schedulers import CLAIM_LENGTH, Schedulers
 from .elastic import Attempt, Elastic
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
+_UNSYNCED = (
+    "That parameter was frozen when DiLoCo was made, so no round syncs it: freeze a layer that is to be trained later "
+    "only after that, and keep an average of weights in buffers or outside the model"
+)
 
 
 class _Unwatched(Sync):
@@ -102,6 +106,14 @@ class Rounds(Elastic):
                 "without it, left their loops without diloco.finish(), or failed: their logs say which. "
                 f"Take the model from them, or resume from a checkpoint ({error})"
             ) from error
+
+    def _compare(self) -> None:
+        try:
+            super()._compare()
+        except DivergedError as error:
+            if self._common.is_unsynced(error.tensor):
+                error.args = (f"{error}. {_UNSYNCED}",)
+            raise
 
     def _claim(self) -> list[int]:
         return [_GOES_ON if self.stopped_at is None else self.stopped_at, *self._schedulers.claim(), *super()._claim()]

@@ -1,0 +1,101 @@
+"""Under DiLoCo a frozen layer comes to rest, and one that is not synced cannot change in silence. See sites.py."""
+
+# ruff: noqa: F811 (the fixture is imported)
+
+import functools
+import random
+
+import pytest
+import torch
+from conftest import SITES
+from sites import failed, fsdp, sites  # noqa: F401
+from test_diloco import INNER_STEPS, INTERVAL, Learner, alone, network
+from test_elastic_state import relaunch_north
+
+DECAYING = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, weight_decay=0.01)
+
+
+def first_layer(learner):
+    layer = learner.model[0].weight.detach()
+    return (layer.full_tensor() if hasattr(layer, "full_tensor") else layer).tolist()
+
+
+def freezing(rank, at, wrap=torch.nn.Module.cpu, **settings):
+    """The layer after the two syncs that follow, and at the end."""
+    learner, rests_at, seen = Learner(wrap(network())).join(**settings), at + 3 * INNER_STEPS, []
+
+    def after(iteration):
+        learner.model[0].requires_grad_(iteration < at)
+        if iteration == rests_at:
+            seen.append(first_layer(learner))
+
+    learner.train(rests_at + 2 * INNER_STEPS, after)
+    return seen[0], first_layer(learner)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_layer_that_is_frozen_amid_the_run_comes_to_rest(sites, seed):
+    draw = random.Random(seed)
+    settings = {"at": draw.randrange(2 * INNER_STEPS), "delay": draw.randint(0, INTERVAL), "keep": draw.choice([0, 0.5, 0.9])}
+    kinds = [{}, {"wrap": fsdp, "hosts": (0, 1)}, {"options": {"codec": "int4"}}, {"outer": DECAYING}]
+    sites.launch(freezing, **settings, **kinds[seed])
+    at_rest, at_the_end = sites.result()
+    assert at_rest == at_the_end != network()[0].weight.tolist()
+
+
+def returning(rank):
+    learner, seen = Learner(network()).join(), []
+    for iteration in learner.diloco.iterations(7 * INNER_STEPS):
+        learner.model[0].requires_grad_(iteration < INNER_STEPS)
+        learner.learn(iteration, [learner.diloco.rank])
+        if iteration == 4 * INNER_STEPS:
+            seen.append(first_layer(learner))
+            if rank.site == "north":
+                rank.stop_once("there")
+    return all(layer == first_layer(learner) for layer in seen), learner.weights()
+
+
+def test_it_stays_at_rest_when_a_site_returns(sites):
+    relaunch_north(sites, returning)
+    assert sites.result()[0]
+
+
+def thawing(rank, is_frozen_first):
+    learner, seen = Learner(network()), []
+    learner.model[0].requires_grad_(not is_frozen_first)
+    learner.join(outer=DECAYING).model[0].requires_grad_(False)
+
+    def after(iteration):
+        if iteration == 2 * INNER_STEPS:
+            seen.append(first_layer(learner))
+            learner.model[0].requires_grad_(True)
+
+    learner.train(4 * INNER_STEPS, after)
+    return seen[0], first_layer(learner)
+
+
+def test_a_layer_that_is_frozen_after_diloco_is_made_stays_until_it_is_trained(sites):
+    sites.launch(thawing, is_frozen_first=False)
+    while_frozen, at_the_end = sites.result()
+    assert network()[0].weight.tolist() == while_frozen != at_the_end
+
+
+def test_one_that_was_frozen_before_cannot_be_trained_and_the_error_says_why(sites):
+    sites.launch(thawing, is_frozen_first=True)
+    assert failed(sites.ends(), "DivergedError", "was frozen when DiLoCo was made")
+
+
+def taking_turns(rank, at):
+    """As a GAN's critic is, the layer is frozen between iterations."""
+    learner = Learner(network()).join()
+    for iteration in learner.diloco.iterations(26):
+        learner.model[0].requires_grad_(True)
+        learner.learn(iteration, [learner.diloco.rank])
+        learner.model[0].requires_grad_(rank.site not in at)
+    return learner.weights()
+
+
+@pytest.mark.parametrize("at", [SITES, SITES[:1]])
+def test_a_layer_that_is_frozen_only_between_its_steps_is_trained_as_any_other(sites, at):
+    sites.launch(taking_turns, at=at)
+    assert sites.result() == alone(26)

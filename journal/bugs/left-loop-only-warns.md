@@ -12,4 +12,16 @@ For a plain `break` or an exception this is a step back from 352f6118, which gav
 **Failed attempts.** First the site's last rank to end exited with status 1. With two torchrun nodes, one then restarted alone and hung. Without torchrun, a rank that called `sys.exit()` waited for a neighbour that waited for it.
 Then the ranks waited 30 s at most, and failed together or not at all. The case of two nodes still hung. And any failing status has a launcher run a script again that had done its work.
 
+The third, 26249e48, has the ranks wait for each other in a Gloo group of their own and exit with 1. It deletes the launch's addresses from torchrun's store, since stale ones caused that hang, and leaves a mark at which a restart raises.
+An exit handler is not told the status, so it wraps `sys.exit`. That misses `sys.exit(main())`, which has taken the old function, and `raise SystemExit`. A review ran those on two nodes:
+
+| The script, amid its loop | With 26249e48 |
+| --- | --- |
+| Returns 3 to `sys.exit(main())` | Status 1 |
+| Raises `SystemExit(75)`, as to be queued again | Status 1 |
+| Breaks and saves, in `sys.exit(main())` under `torchrun --max-restarts 1` | It is restarted, trains from the start, and saves again |
+
+The last would overwrite a model that was saved, and 0.2.0's manual allows that script. The attempt also deletes every other key of that store, and skips the C library's earlier exit handlers. So it was left out.
+No simpler form was found: one that cannot see the status must either replace a real one or miss those scripts, and one that fails without the mark gets the script run again.
+
 **Test.** `test_without_it_sites_have_one_model_or_an_error` in `test_diloco_breaks.py`, which is expected to fail.

@@ -8,7 +8,6 @@
 | [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |
 | [A lying relay denies the only note of a commit](bugs/relay-denies-its-vote.md) | It was found by reading, and no test was written |
 | [The upgrade from 0.2.0 loses a job on one site](bugs/upgrade-loses-a-job-on-one-site.md) | It needs a build of 0.2.0, whose code is at fault |
-| DiLoCo's returning sites stop if every member is lost before their first sync, and a scheduler that they step themselves is not at the iteration | No test was written. The members could put their schedulers' counts into the state that they share |
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |
 | [An elastic job is lost as a member leaves, though a host in doubt has the missing part](bugs/seeds-that-fail.md#two-lost-jobs-on-9b6e217f) | One seed showed it, and no longer does. No directed test was written |
 | [A stream stalls when its only link's MTU falls to 1,100](bugs/only-link-shrinks-a-little.md) | It needs real TCP lanes. No test was written |

@@ -85,6 +85,26 @@ def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     assert not counts and type(schedule).__name__ in reason
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: returning-sites-have-no-count")
+def test_a_level_scheduler_is_not_refused_for_the_loss_of_the_members():
+    """A member hands over its state after iteration 23, and the site that has it is alone in the next sync."""
+    (model, decay), (new_model, new_decay) = scheduled(), scheduled()
+    member, returning = Progress(model, None, ROUND), Progress(new_model, None, ROUND)
+
+    def train(progress, decay, start):
+        for iteration in progress.train_to(start + ROUND, start):
+            while decay.last_epoch < iteration // EPOCH:
+                decay.step()
+        progress.others.note_send(True)
+        return progress.others.judge(progress.others.claim())
+
+    for start in range(0, 24, ROUND):
+        train(member, decay, start)
+    returning.others.load_state_dict(member.others.state_dict())
+    returning.jump_to(24)
+    assert train(returning, new_decay, 24) == (True, "")
+
+
 def resuming_amid_a_round(rank, saves_at, min_sites=3):
     """Only east saves, in a round in which the scheduler steps."""
     (model, decay), path = scheduled(), rank.folder / f"{rank.site}.pt"

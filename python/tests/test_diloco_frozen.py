@@ -44,7 +44,7 @@ def test_a_layer_that_is_frozen_amid_the_run_comes_to_rest(sites, seed):
 
 
 def returning(rank):
-    learner, seen = Learner(network()).join(), []
+    learner, seen = Learner(network()).join(options={"patience": 5}), []  # the members share their state once that has passed
     for iteration in learner.diloco.iterations(7 * INNER_STEPS):
         learner.model[0].requires_grad_(iteration < INNER_STEPS)
         learner.learn(iteration, [learner.diloco.rank])

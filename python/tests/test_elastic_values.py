@@ -57,7 +57,7 @@ def test_sites_whose_values_differ_are_told(sites, kind):
 
 
 def loading_badly(rank):
-    Trainer().join(2, held=Forgetful(PAIRS["bytes"][rank.site == "north"])).train(2)
+    Trainer().join(3, held=Forgetful(PAIRS["bytes"][rank.site == "north"])).train(2)
 
 
 def test_a_site_that_does_not_load_its_bytes_stops(sites):

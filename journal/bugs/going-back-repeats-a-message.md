@@ -6,12 +6,20 @@
 
 **Cause.** Messages and optimizers' steps were forgotten whenever the iteration's name changed.
 
-**Fix.** Those of the last 16,384 iterations are kept. An earlier name straight after a failure goes back over all since, and to repeat one of them then loses the job. An update is refused only if more of a sample of the weights are as the last step left them than as that update first found them. So weights that were put back, by any means, always pass.
+**Fix.** Those of the last 16,384 iterations are kept. An earlier name straight after a failure goes back over all since, and to repeat one of them then loses the job. An update is refused only if more of a sample of the weights are as the last step left them than as that update first found them. So weights that were put back, by any means, pass.
+A write to every element, such as a decay by hand, leaves none equal, and passed for a load. So an update is also refused if clearly more than half of the sample is four times nearer to the later weights than to those of each iteration that the script has come to again.
+The later weights are those that the last step left, with or without the change that the script made between the two steps before. Weights that were put back exactly are at no distance, and so cannot meet this rule.
+Of 57,600 drawn rollbacks, with eight kinds of write and checkpoints of down to 4 bits, it refused none. Of 3,000 scripts that loaded nothing, and decayed, shrank or normalised their weights or added faint noise, it missed 2; the first rule missed every kind.
 
 **Tried.** The first form asked a weight's version counter. An independent check found that `dcp.load()` and `.data` do not move it, so a right rollback lost the job, and that `clamp_()` passed for a load.
+Two more forms were thought through, and not built. To require the very values would refuse a checkpoint of lower precision. To sample the weights as the failure is told would refuse a script that loads such a checkpoint and then aborts, and would miss a decay that comes before the step.
 
-**Open.** A write that changes every element after each step, such as a decay by hand, still passes for a load. `test_nor_is_one_that_changes_every_weight` is expected to fail. To require the very values would refuse a checkpoint of lower precision. Only an iteration's first optimizer is looked at, and only 128 elements.
+**Open.** A write to every element still passes for a load if it is random and about as large as the steps that were gone over, or if under ten weights are sampled. With noise of 0.01, 362 of 600 passed. `test_nor_is_one_that_changes_every_weight`, which has one weight, is expected to fail.
+Take a script that sets `w.data.copy_(x)` after each step, and goes back. In one run `x` is the later weights plus noise. In the other it is a coarse checkpoint plus noise, and happens to have the same values. Braid sees the same calls and numbers.
+Nothing comes later that a wait could bring, and a disk would hold only what Braid has seen. To refuse both would stop every rollback of Langevin dynamics whose noise is drawn anew. Braid could still learn from a `load_state_dict()` or a reader that it follows, but their absence shows nothing.
+Only an iteration's first optimizer is looked at, and only 128 elements.
 
 **Cost.** A script that rolls back over messages needs new names, such as `(restarts, i)`. Each named iteration keeps two such samples on the weights' device: 16 MiB in all, in float32.
+The first rule refused 5 of those 57,600 right rollbacks, where one or two elements equalled the later ones by chance. Each had a rounded checkpoint, or had unfrozen a layer meanwhile. To ask for more would pass a script that writes to nearly all of the sample.
 
-**Test.** `test_going_back_by_several_iterations_repeats_no_message`, `test_nor_an_update_unless_the_weights_were_put_back`, and the two after it.
+**Test.** `test_going_back_by_several_iterations_repeats_no_message`, `test_nor_an_update_unless_the_weights_were_put_back`, the two after it, and `test_rollbacks.py`.

@@ -108,6 +108,7 @@ class Position:
         self._to_repeat: dict[str, _Done] = {}  # those that it has gone back over
         self._update: Update | None = None  # this iteration's first
         self._undone: Update | None = None  # the earliest that it has gone back over, until it makes another
+        self._revisited: list[Update] = []  # those of the iterations that it has come to again, until it makes another
         self._repeats_update = False  # it has gone back over one of this iteration's
 
     @property
@@ -156,6 +157,8 @@ class Position:
             self._past.popitem(last=False)
         done = self._to_repeat.pop(iteration, _Done())
         self._messages, self._update, self._repeats_update = dict.fromkeys(done.messages, -1), None, bool(done.update)
+        if done.update:
+            self._revisited.append(done.update)
 
     def note_join(self, entered: bool) -> None:
         """Ranks leave it in different iterations."""
@@ -171,8 +174,10 @@ class Position:
     def note_update(self, update: Update | None) -> None:
         """A script that has gone back may repeat updates only if it has put the weights back. Only a try's first is given."""
         self.has_updated, self._update = True, self._update or update
-        undone, self._undone = self._undone, None
-        if update and undone and self._repeats_update and update.comes_on_top_of(undone):
+        undone, revisited, self._undone, self._revisited = self._undone, self._revisited, None, []
+        if not (update and undone and self._repeats_update):
+            return
+        if update.comes_on_top_of(undone) or all(map(update.goes_on_from_last, [undone, *revisited])):
             self.lost = _UPDATES_TWICE
             raise lost(self.lost, None)
 

@@ -160,6 +160,18 @@ def test_an_older_checkpoint_is_found_whatever_copies_it(lab, tmp_path):
     assert failed(ends, "DivergedError", "bias")
 
 
+def rows_of_its_own_data(folder):
+    """As inducing points or a codebook begin."""
+    model, path = network(dist.get_rank()), folder / f"{dist.get_rank()}.json"
+    path.write_text(json.dumps({"points": torch.randn(100, 8).tolist()}))
+    model.points = torch.nn.Parameter(torch.tensor(json.loads(path.read_text())["points"][:10]))
+    wrap(model, "ddp")
+
+
+def test_a_site_with_its_own_seed_may_start_from_its_own_data(lab, tmp_path):
+    results(lab, tmp_path, functools.partial(rows_of_its_own_data, tmp_path))
+
+
 def small_steps_apart():
     """Returns the seeds that have passed."""
     passed = []

@@ -25,7 +25,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ...errors import DivergedError
 from .. import _compat
-from . import _likeness, _opened, _read
+from . import _likeness, _read
 from ._guard import digest
 
 Tensor = torch.Tensor
@@ -60,7 +60,6 @@ _generators: dict[int, int] = {}  # by seed, a digest of the state as the last p
 @functools.cache
 def follow_loads() -> None:
     torch.nn.modules.module.register_module_parameter_registration_hook(_note_new_parameter)
-    _opened.follow()
     _compat.state_dicts.after_each_read(_read.note)
     _compat.state_dicts.follow_state_dicts(_read.note_own, _read.origin_of, _note_load)
 
@@ -117,8 +116,6 @@ class Start:
             for name, (changed, last) in _loads.pop(part, {}).items()
         }
         _read.note_parts(model.parameters())
-        for each in _opened.found([pair for pair in model.named_parameters() if _read.has_values(pair[1])]):
-            _read.note_values(each)
         now = {id(each): _look_at(each, loads.get(id(each), _NOTHING)) for each in model.parameters()}
         for key, held in now.items():
             if key not in loads and (original := _by_value.get(min(held.values))):

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
@@ -492,6 +493,52 @@ func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
 			s.Errorf("the step has ended among %v: %v", first.Members(), err)
 		}
 	})
+}
+
+func TestAHostThatCatchesUpAroundItsVoteIsToldTheTrueOutcome(t *testing.T) {
+	commits := 0
+	for after := time.Duration(0); after < 1500*time.Millisecond; after += 100 * time.Millisecond {
+		perform(t, 2, 1, func(s *stage) {
+			jobs, groups := s.joinAll(elasticAt("ab", 1), s.boot(0, 0), s.boot(1, 0))
+			steps := s.beginAll(jobs, groups)
+			s.hold(0, 1, 300*time.Millisecond)
+			steps[0].Seal()
+			steps[1].Seal()
+			time.Sleep(after)
+			caughtUp := make(chan error)
+			go func() {
+				_, err := jobs[1].CatchUp(s.Context())
+				caughtUp <- err
+			}()
+			synctest.Wait()
+			first, second := steps[0].Commit(s.Context()), steps[1].Commit(s.Context())
+			if withBoth := first == nil && len(steps[0].Members()) == 2; withBoth != (second == nil) {
+				s.Errorf("after %v, the step has ended among %v with %v, and the host that catches up is told %v", after, steps[0].Members(), first, second)
+			} else if withBoth {
+				commits++
+			}
+			for tries := 0; ; tries++ {
+				if groups[0].StateWanted() {
+					groups[0].ShareStateAfter(jobs[0].Commits(), []byte("state"))
+				}
+				select {
+				case err := <-caughtUp:
+					if err != nil {
+						s.Error(err)
+					}
+					return
+				case <-time.After(time.Second):
+					s.enter(jobs[0]).Commit(s.Context())
+				}
+				if tries == 60 {
+					s.Fatal("it never catches up")
+				}
+			}
+		})
+	}
+	if commits == 0 {
+		t.Error("no step has committed with both")
+	}
 }
 
 func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T) {

@@ -101,10 +101,13 @@ type States map[uint32]*transfer.Download
 
 // CatchUp starts to fetch these groups' states, of which there must be some. A member
 // gives up its site's seat first: it can only be calling because it has lost its state.
+// If it has voted, nothing starts until it calls again after the step's end.
 func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
 	e.job.now = now
 	e.closeReserve(groups)
-	if c := e.catchUp; e.states == nil && (c == nil || c.loaded || !slices.Equal(groups, c.groups)) {
+	if e.awaitsOutcome() {
+		e.dropState(now)
+	} else if c := e.catchUp; e.states == nil && (c == nil || c.loaded || !slices.Equal(groups, c.groups)) {
 		e.fallBehind(now)
 		e.catchUp = &catchUp{elastic: e, groups: groups, ahead: 1}
 	}

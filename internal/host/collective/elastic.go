@@ -170,12 +170,18 @@ func (e *Elastic) Withdraw(now time.Time) {
 	if c := e.catchUp; c != nil && c.loaded && e.applied == c.commits { // the caller has no use for this one
 		e.leastState = max(e.leastState, e.ledger.Commits())
 	}
-	if s := e.job.step; s != nil && s.voted && s.replay == nil {
+	if e.awaitsOutcome() {
 		e.dropState(now)
 	} else {
 		e.fallBehind(now)
 	}
 	e.job.settle(now)
+}
+
+// awaitsOutcome reports whether the open step may commit with this host's input, so that only the ledger can end it.
+func (e *Elastic) awaitsOutcome() bool {
+	s := e.job.step
+	return s != nil && s.voted && s.replay == nil
 }
 
 // Retire withdraws and leaves, and reports true, unless this host awaits a verdict that the site's others may get without it.

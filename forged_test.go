@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
 
@@ -51,5 +53,31 @@ func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
 		s.tryLaunch(cfg)
 		plug()
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestAHostNamesARelayWhoseAnswersLackAWarrant(t *testing.T) {
+	perform(t, 2, 1, func(s *stage) {
+		pupils := s.trainAll(elasticAt("ab", 0))
+		liar := panel.Address{Site: 0, Relay: s.relays[0][0].Relay}
+		s.eachRelay(0, nil, func(*stagedRelay) {
+			s.forge = func(_ panel.Question, a *panel.Answer) {
+				if a.Voter.Address() == liar {
+					a.Standing = panel.Ended
+				}
+			}
+		})
+		time.Sleep(2 * time.Second)
+		var named []mesh.Subject
+		pupils[0].driver.Do(func(now time.Time) {
+			for _, d := range pupils[0].core.Access.Findings.Standing(now) {
+				if d.Code == diagnosis.Unwarranted {
+					named = append(named, d.Subject)
+				}
+			}
+		})
+		if len(named) != 1 || named[0] != mesh.RelaySubject(liar.Site, liar.Relay) {
+			s.Errorf("it names %v", named)
+		}
 	})
 }

@@ -106,6 +106,10 @@ func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
 		t.Access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
 			Detail: "signs nothing, so newer hosts' jobs take it for silent"})
 		return Used
+	case errors.Is(err, panel.ErrUnwarranted):
+		t.Access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unwarranted, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
+			Detail: "says of a run what no host has signed, so those answers are dropped"})
+		return Used
 	case errors.Is(err, keyring.ErrForged): // so is a late one, from before its relay or this host restarted
 		return Used
 	case err != nil:

@@ -27,6 +27,7 @@ var (
 	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
 	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
 	Unsigned    = define("unsigned", Warning, "upgrade it; relays go before hosts")
+	Unwarranted = define("unwarranted", Warning, "check that relay's disk; if that is sound, revoke its key")
 	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")
 
 	DiskFailing = define("disk_failing", Error, "it still forwards; make room in its state directory, or make that writable, before you restart it")

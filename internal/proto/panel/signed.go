@@ -25,6 +25,9 @@ const tagSize = 16
 // ErrUnsigned is for a message from a node of protocol 2, where that will not do.
 var ErrUnsigned = errors.New("it is not signed")
 
+// ErrUnwarranted is for an answer that its voter has given, with a fact that no host has signed.
+var ErrUnwarranted = errors.New("it has a fact with no good warrant")
+
 // ErrStranger is for a question that leaves out a certificate which the relay lacks. See Desk.Plea.
 var ErrStranger = errors.New("its host's certificate is not known")
 
@@ -115,7 +118,7 @@ func (c *Client) Frame(q Question, h wire.Header) *wire.Frame {
 }
 
 // Open decodes an answer. The error is ErrUnsigned or keyring.ErrForged if it is whole, but its
-// voter is not known to have given it to this process, or it has a fact with no warrant.
+// voter is not known to have given it to this process. With ErrUnsigned and ErrUnwarranted it returns the voter alone.
 func (c *Client) Open(f *wire.Frame) (Answer, error) {
 	a, r := wire.UnsealFirst[Answer](f)
 	r.Require(a.Voter.Life != 0 && a.Voter.Site == f.Source().Site && a.Voter.Site < mesh.MaxSites)
@@ -127,8 +130,11 @@ func (c *Client) Open(f *wire.Frame) (Answer, error) {
 	if err := r.Err(); err != nil {
 		return Answer{}, err
 	}
-	if from.Incarnation != c.incarnation || !c.tagged(a.Voter.Address(), from.Card, text, tag) || !c.believesAll(&a) {
+	if from.Incarnation != c.incarnation || !c.tagged(a.Voter.Address(), from.Card, text, tag) {
 		return Answer{}, keyring.ErrForged
+	}
+	if !c.believesAll(&a) {
+		return Answer{Voter: a.Voter}, ErrUnwarranted
 	}
 	return a, nil
 }

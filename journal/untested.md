@@ -6,7 +6,6 @@
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
 | [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |
-| [A lying relay denies the only note of a commit](bugs/relay-denies-its-vote.md) | It was found by reading, and no test was written |
 | [The upgrade from 0.2.0 loses a job on one site](bugs/upgrade-loses-a-job-on-one-site.md) | It needs a build of 0.2.0, whose code is at fault |
 | DiLoCo's returning sites stop if every member is lost before their first sync, and a scheduler that they step themselves is not at the iteration | No test was written. The members could put their schedulers' counts into the state that they share |
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |

@@ -16,11 +16,13 @@ const (
 )
 
 // vigil keeps a founder that was paused or cut off from ending the run of the launch that has replaced it. Such a founder
-// first watches the runs that it has found, and gives way to one whose delegate goes on checking. Nothing but that run's life rests on it.
+// first watches the runs that it has found, and gives way to one whose delegate goes on checking. One that is only claimed
+// has no checks to show yet, and gets vigilTime to begin. Nothing but that run's life rests on it.
 type vigil struct {
 	asker
-	checks map[checkedAt]uint32
-	liveAt time.Duration // by asker.elapsed
+	checks   map[checkedAt]uint32
+	liveAt   time.Duration // by asker.elapsed
+	sawClaim bool
 }
 
 type checkedAt struct {
@@ -50,9 +52,11 @@ func (f *Founding) keepsVigil(now time.Time, found []panel.RunID) bool {
 	rival := func(s panel.Seat) bool { return s.Delegate.Host.Site == site && s.Delegate != f.cfg.Self }
 	found = slices.DeleteFunc(slices.Clone(found), func(run panel.RunID) bool {
 		r := f.search.found[run]
-		return r.Standing != panel.Open || len(r.Gone) > 0 || !slices.ContainsFunc(r.View.Seats, rival)
+		return (r.Standing != panel.Open && r.Standing != panel.Claimed) || len(r.Gone) > 0 || !slices.ContainsFunc(r.View.Seats, rival)
 	})
-	if !f.absent || len(found) == 0 || v.elapsed-v.liveAt >= lapse {
+	v.sawClaim = v.sawClaim || slices.ContainsFunc(found, func(run panel.RunID) bool { return f.search.found[run].Standing == panel.Claimed })
+	mayBegin := v.sawClaim && v.elapsed < vigilTime
+	if !f.absent || len(found) == 0 || (v.elapsed-v.liveAt >= lapse && !mayBegin) {
 		return false
 	}
 	if v.round(now, wideGap) {

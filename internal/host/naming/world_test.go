@@ -26,6 +26,7 @@ type testRelay struct {
 	disk          *panel.Memory
 	down, removed bool
 	catchingUp    bool
+	checks        map[panel.RunID]uint32 // as its desk would count them
 }
 
 const tick = 5 * time.Millisecond
@@ -42,7 +43,7 @@ func newWorld(t *testing.T, sites, relays int) *world {
 }
 
 func (w *world) start(site mesh.Site, id int, disk panel.Memory) {
-	*w.relays[site][id] = testRelay{Acceptor: panel.NewAcceptor(site, uint8(id), &disk, w.rand), disk: &disk}
+	*w.relays[site][id] = testRelay{Acceptor: panel.NewAcceptor(site, uint8(id), &disk, w.rand), disk: &disk, checks: map[panel.RunID]uint32{}}
 }
 
 func (w *world) Hosts() []int             { return slices.Repeat([]int{2}, len(w.relays)) }
@@ -66,7 +67,10 @@ func (w *world) config(self panel.Process, elastic bool, answered func(*panel.An
 			for id, r := range w.relays[site] {
 				if !r.down && q.IsFor(uint8(id)) && w.rand.Float64() >= w.loss {
 					a := r.Answer(q)
-					a.CatchingUp = r.catchingUp
+					if q.Verb == panel.Check && !q.Uncounted {
+						r.checks[q.Run]++
+					}
+					a.CatchingUp, a.Checks = r.catchingUp, r.checks[q.Run]
 					answered(&a)
 				}
 			}

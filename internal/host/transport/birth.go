@@ -8,6 +8,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
+// birthTime is how long a process may wait for its first bulletin, and still be dated by it.
+const birthTime = 2 * access.IdlePeriod
+
 // birth dates a process by the first bulletin that it heard. It never changes, so all peers put two
 // processes of a host in the same order, whatever their delays and whatever the clocks have done since.
 type birth struct {
@@ -16,9 +19,16 @@ type birth struct {
 }
 
 // birth returns none for a process that was long out of touch at first: a later one may have heard an earlier bulletin.
+//
+// Time that it has missed since it asked for bulletins does not count. If that was a pause, the first has waited on the connection,
+// and if it was a leap of its clock, no time has passed.
 func (t *Transport) birth() birth {
-	waited := t.Access.FirstAt.Sub(t.born).Truncate(time.Millisecond)
-	if t.Access.FirstAt.IsZero() || waited > 2*access.IdlePeriod {
+	waited := t.Access.FirstAt.Sub(t.born)
+	if asked := t.Access.FirstAsked; waited > birthTime && !asked.IsZero() {
+		waited = max(asked.Sub(t.born), t.awakeAtFirst)
+	}
+	waited = waited.Truncate(time.Millisecond)
+	if t.Access.FirstAt.IsZero() || waited > birthTime {
 		return birth{}
 	}
 	return birth{t.Access.FirstBulletin, waited}

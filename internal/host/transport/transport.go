@@ -179,6 +179,8 @@ type Transport struct {
 	newerFiles    map[panel.Address]panel.Edition // that relays have answered with; one that lies can hide no other's
 	unanswered    [mesh.MaxSites]int              // about how many relays have yet to answer the last question
 
+	awakeAtFirst time.Duration // when the first bulletin came
+
 	cfg         Config
 	incarnation uint64
 	born        time.Time
@@ -328,6 +330,9 @@ func (t *Transport) Post(now time.Time, to mesh.Host, typ Type, head, body []byt
 // FromRelay takes a frame from one of the site's relays.
 func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 	verdict := Used
+	if t.Access.FirstAt.IsZero() {
+		t.awakeAtFirst = t.awake
+	}
 	if t.Access.Receive(now, relay, f) != nil {
 		verdict = Invalid
 	} else {

@@ -53,6 +53,7 @@ type Relay struct {
 	alive    bool
 	heard    time.Time
 	asked    time.Time // of the oldest frame sent since heard; zero if none
+	homed    time.Time // when work was first reported on this connection
 	status   wire.Status
 	sent     [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
 	freeAt   []time.Time            // likewise: when a slow lane will have sent this node's last chunk
@@ -198,7 +199,7 @@ func (s *Set) Connections() uint64 { return s.connections }
 // Attach records a new connection to a relay, or with a nil port its end.
 func (s *Set) Attach(id uint8, port Port) {
 	if r := s.Relay(id); r != nil {
-		r.port, r.asked, r.hosts = port, time.Time{}, nil
+		r.port, r.asked, r.homed, r.hosts = port, time.Time{}, time.Time{}, nil
 		if port != nil {
 			r.protocol = port.Protocol()
 			s.connections++

@@ -30,6 +30,7 @@ type Client struct {
 
 	FirstBulletin wire.Serial // that it heard,
 	FirstAt       time.Time   // and when
+	FirstAsked    time.Time   // when it first reported on the connection that brought that; zero if it had not
 
 	TableAt   time.Time
 	SiteClock time.Duration // what the bulletin that brought it said
@@ -70,6 +71,9 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		c.Table, c.TableAt, c.SiteClock = bulletin.Table, now, bulletin.Clock
 		if c.FirstAt.IsZero() {
 			c.FirstBulletin, c.FirstAt = bulletin.Serial, now
+			if r := c.Relay(relay); r != nil {
+				c.FirstAsked = r.homed
+			}
 		}
 		c.SetWidths(bulletin.Table[c.site])
 		c.checkHome(now)
@@ -121,6 +125,9 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 		return
 	}
 	c.home, c.reported, c.busy = home, now, busy
+	if home.homed.IsZero() {
+		home.homed = now
+	}
 	w := work()
 	w.Diagnoses, w.Revision = c.Findings.Standing(now), c.Revision
 	w.Builds = []mesh.Build{wire.OwnBuild()}

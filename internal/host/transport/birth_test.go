@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/badge"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+type drain struct{}
+
+func (drain) Send(f *wire.Frame) bool { f.Release(); return true }
+func (drain) Protocol() wire.Protocol { return wire.Newest }
+
+// newborn is a process with one relay, and its own clock.
+type newborn struct {
+	*Transport
+	now time.Time
+}
+
+func newNewborn(site mesh.Site, seed uint64) *newborn {
+	self, now := mesh.Host{Site: site}, time.Unix(1e9, 0)
+	return &newborn{New(Config{Self: self, Hosts: []int{1, 1}, Relays: []uint8{0}, Credentials: badge.Of(self), Rand: rand.New(rand.NewPCG(seed, 0))}, now), now}
+}
+
+func (n *newborn) live(d time.Duration) {
+	for end := n.now.Add(d); n.now.Before(end); {
+		n.miss(50 * time.Millisecond)
+	}
+}
+
+// miss is a pause or a leap, if it is long.
+func (n *newborn) miss(d time.Duration) {
+	n.now = n.now.Add(d)
+	n.Tick(n.now)
+}
+
+func (n *newborn) attach() {
+	n.Access.Attach(0, drain{})
+	status := make(wire.Status, 2)
+	n.FromRelay(n.now, 0, status.Frame(wire.Newest))
+	n.Access.Report(n.now, false, func() mesh.Work { return mesh.Work{} })
+}
+
+func (n *newborn) hear(number uint64) {
+	bulletin := wire.Bulletin{Table: mesh.NewTable(2), Serial: wire.Serial{Life: 1, Number: number}}
+	n.FromRelay(n.now, 0, wire.With(wire.Header{Kind: wire.KindBulletin}, wire.AppendBulletin(nil, bulletin)))
+}
+
+func TestASuccessorWhoseClockLeapsBeforeItsFirstBulletinIsNotDismissed(t *testing.T) {
+	for _, oldFirst := range []bool{true, false} {
+		judge, old, next := newNewborn(0, 1), newNewborn(1, 2), newNewborn(1, 3)
+		old.attach()
+		old.hear(1)
+		old.live(10 * time.Second)
+		next.attach()
+		next.live(100 * time.Millisecond)
+		next.miss(time.Minute)
+		next.hear(21)
+
+		p, both := judge.peer(old.Self()), []*newborn{next, old}
+		if oldFirst {
+			both = []*newborn{old, next}
+		}
+		for range 40 {
+			judge.miss(helloEvery)
+			for _, from := range both {
+				from.miss(helloEvery)
+				hello := from.writeHello(from.now, from.peer(judge.Self()), p.challenge, false, 0)
+				judge.hello(judge.now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+			}
+		}
+		if !p.isFormer(old.incarnation) || p.isFormer(next.incarnation) {
+			t.Errorf("the old one is not the one dismissed; that it is heard first is %v", oldFirst)
+		}
+	}
+}
+
+func TestAFirstBulletinThatMayBeLateDatesNoProcess(t *testing.T) {
+	for name, before := range map[string]func(*newborn){
+		"it was paused before it asked": func(n *newborn) { n.miss(time.Minute); n.attach() },
+		"its connection did not last":   func(n *newborn) { n.attach(); n.miss(time.Minute); n.attach() },
+		"its relay kept it waiting":     func(n *newborn) { n.attach(); n.live(2 * time.Second) },
+	} {
+		n := newNewborn(1, 2)
+		before(n)
+		n.hear(200)
+		n.live(time.Second)
+		if born := n.birth(); n.Access.FirstAt.IsZero() || born != (birth{}) {
+			t.Errorf("%s, and it is dated %v by a bulletin of %v", name, born, n.Access.FirstAt)
+		}
+	}
+}

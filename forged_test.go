@@ -16,13 +16,19 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 			cfg := elasticAt("abc", minSites)
 			var stored, proposed panel.View
 			s.eachRelay(0, nil, func(*stagedRelay) {
+				notes := 0
 				s.forge = func(q panel.Question, a *panel.Answer) {
+					spoilsNote := q.Note.View != 0 && a.Voter.Site == 1 && a.Voter.Relay == 0
+					if spoilsNote { // but for every third: a commit of two sites needs it
+						notes++
+						spoilsNote = notes%3 != 0
+					}
 					switch {
 					case q.Verb == panel.Store:
 						stored = q.View
 					case q.Verb == panel.Accept:
 						proposed = q.Successor
-					case q.Verb == panel.Check && q.Number%3 == 0 && (q.Note.View == 0 || (a.Voter.Site == 1 && a.Voter.Relay == 0)):
+					case q.Verb == panel.Check && q.Number%3 == 0 && (q.Note.View == 0 || spoilsNote):
 						forged := []panel.View{stored, proposed}[q.Number%2]
 						forged.Number = q.Stamp.View + 1
 						a.Records = []panel.Record{{Run: q.Run, View: forged}}

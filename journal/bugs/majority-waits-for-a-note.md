@@ -10,4 +10,6 @@
 
 **Open.** Seals on disk would not do alone, since that disk may be the old one.
 
+Since [a commit needs two notes](relay-denies-its-note.md), it is the same if just one of the majority's voters has not restarted.
+
 **Test.** `TestAMajorityEndsAStepThoughItsRelaysHaveRestarted` is expected to fail.

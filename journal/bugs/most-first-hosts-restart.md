@@ -25,5 +25,7 @@ So a relay that is dead for good costs a wait where it used to bring `ErrJobLost
 Notes on disk were weighed again, and not built. To bear one old disk, two must have each note before anyone is told. A site of two relays would then stop for a move of its panel, two seconds, whenever one died, and a site of one would gain nothing.
 A relay cannot record that its disk has hung, so the panel would also have to say which sites save their notes, and move whenever that changed. Each step would wait for a sync.
 
+A commit on several sites has since come to [need two notes](relay-denies-its-note.md).
+
 **Test.** `TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts`, `commit/notes_test.go` and `TestASurvivorThatHasVotedLearnsTheOutcomeFromTheRelays`. The judges of `TestRandomFaults` and of the simulator
 excuse such a loss only if a relay has restarted. `TestASurvivorThatHasVotedOutlivesTheRestartOfMostSites` is expected to fail.

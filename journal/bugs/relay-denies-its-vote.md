@@ -25,6 +25,6 @@ Both were played, but for the steps, with the helpers of `commit/quorums_test.go
 **Open.** If C's hosts do not restart, they could prevent it. Each first host would back just one successor, and none would be entered until most had backed it, or had been heard from in a new life.
 That adds a round trip to each change of view, and a field to the messages of both kinds of job. It has not been built.
 
-A liar can also [deny the only note of a commit](relay-denies-its-note.md).
+A liar could also [deny the only note of a commit](relay-denies-its-note.md), which is fixed.
 
 **Test.** `TestAVoterThatDeniesItsVoteCannotHaveTwoSuccessorsChosen` and `TestAVoterThatDeniesItsVoteCannotGiveAnElasticJobTwoHistories`, which are expected to fail.

@@ -108,7 +108,7 @@ func (d *delegate) work() bool {
 func (d *delegate) decide(a *assembly) bool {
 	e, g := d.host, d.agenda(a)
 	if !e.views.sealed {
-		if ruling, chosen := d.agree(a, &g); chosen && (!ruling.commits() || e.views.noteCommit(a.now, e.Commits()+1)) {
+		if ruling, chosen := d.agree(a, &g); chosen && (!ruling.commits() || e.views.noteCommit(a.now, e.Commits()+1, a.where(attendee.hasAccepted))) {
 			e.adopt(e.record.ruled(ruling))
 			return true
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -60,7 +59,6 @@ func (d denial) judge(t *testing.T, told, settled uint64) {
 }
 
 func TestARelayThatDeniesItsNoteCannotSplitAnOutcome(t *testing.T) {
-	known.Issue(t, "relay-denies-its-note", "step 0 is split")
 	eachDenial(t, func(t *testing.T, d denial) {
 		w := joined(t, 1, 1, 1)
 		finder, survivor := w.nodes[0], w.nodes[2]
@@ -89,7 +87,6 @@ func TestARelayThatDeniesItsNoteCannotSplitAnOutcome(t *testing.T) {
 }
 
 func TestARelayThatDeniesItsNoteCannotSplitAnElasticOutcome(t *testing.T) {
-	known.Issue(t, "relay-denies-its-note", "the outcome is split")
 	eachDenial(t, func(t *testing.T, d denial) {
 		c := newClub(t, 3)
 		survivor := c.at(2, 0)

@@ -18,7 +18,7 @@
 // Steps are numbered, and one is open at a time. A site's first host is its delegate, and casts the site's vote (stepstate.go, label.go).
 // Each step is one decree of Paxos among the delegates (paxos.go). The fast ballot has no leader and can only carry commit:
 // a delegate accepts it once it sees every site's vote, so a commit takes two wide-area delays. An abort goes through
-// a led ballot, so that all hosts give the same reason (fault.go). Nobody is told of a commit before a relay has noted it (notes.go).
+// a led ballot, so that all hosts give the same reason (fault.go). Nobody is told of a commit before two relays have noted it (notes.go).
 //
 // The ledger (ledger.go) sums up the decided steps. As none commits without every host, a host that lags can read all that
 // it missed from any later ledger, or from a will (will.go, untold.go), but for the reasons for many aborts (reasons.go).

@@ -350,7 +350,7 @@ func (m *Member) decide() bool {
 		return false
 	}
 	value, decided := r.agree()
-	decided = decided && (value.exists() || v.noteCommit(m.now, m.ledger.commits+1))
+	decided = decided && (value.exists() || v.noteCommit(m.now, m.ledger.commits+1, r.accepted()))
 	if decided {
 		m.adopt(m.ledger.decided(value))
 	}

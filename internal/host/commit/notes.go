@@ -11,9 +11,11 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A delegate that finds a commit chosen tells nobody, not even its caller, until a voter of its site has made a note of that.
-// One that hears of a commit need not: whoever found it has. So if most delegates restart, their voters can still say whether
-// anyone has been told. The survivors seal those notes as they read them, since a delegate that has been replaced may yet wake.
+// A delegate that finds a commit chosen tells nobody, not even its caller, until two voters have made a note of that, since one may deny it.
+// They must be of its own site, or of sites that have accepted. A job on one site must go on by one relay's word, and so needs one.
+// A delegate that hears of a commit need not wait: whoever found it has. So if most delegates restart, voters can still say whether anyone has been told.
+// The survivors read those of every site but the ones that have sealed with nothing accepted. They seal the notes as they read them,
+// since a delegate that has been replaced may yet wake.
 // An abort needs no note: a step that has none is abandoned.
 //
 // Notes do not move with the panel. So a view that drops one carries the commits that were noted there (views.move).
@@ -26,11 +28,14 @@ type notes struct {
 	heard  map[panel.Voter]panel.Note // by lifeOf
 
 	count                 uint64 // that it last wrote
-	write, read           repeater
+	write, spread, read   repeater
 	writeSince, readSince time.Time
 	overdue               []panel.Voter // those that a reading has long waited for
 	incomplete            bool          // some voter can never say that it has none
 }
+
+// farRepeat is for questions to other sites' voters, and is over most round trips.
+const farRepeat = idleRepeat / 2
 
 // repeater times a question that may be lost.
 type repeater struct{ due time.Time }
@@ -100,18 +105,24 @@ func (c *Config) marked(draft panel.View) panel.View {
 	return draft
 }
 
-// noteCommit reports whether this delegate may act on the commit that makes so many. A reader may know of only one of the two panels of a move.
-func (v *views) noteCommit(now time.Time, commits uint64) bool {
+// noteCommit reports whether this delegate may act on the commit that makes so many, given the sites that have accepted.
+// A reader may know of only one of the two panels of a move.
+func (v *views) noteCommit(now time.Time, commits uint64, accepted mesh.SiteSet) bool {
 	n, own := &v.notes, mesh.SetOf(v.site)
-	lacking := slices.ContainsFunc(v.present.Panels, func(p panel.Panel) bool {
-		voters := votersAt(own, p)
-		return len(voters) > 0 && !slices.ContainsFunc(voters, func(voter panel.Voter) bool { return n.has(voter, commits) })
-	})
+	needed := min(len(v.present.Seats), 2)
+	lacking, few := false, false
+	for _, p := range v.present.Panels {
+		noted := slices.DeleteFunc(votersAt(own|accepted, p), func(voter panel.Voter) bool { return !n.has(voter, commits) })
+		lacking, few = lacking || len(noted) < needed, few || len(votersAt(own, p)) < needed
+	}
 	if n.count != commits || !lacking {
-		n.count, n.write, n.writeSince = commits, repeater{}, now
+		n.count, n.write, n.spread, n.writeSince = commits, repeater{}, repeater{}, now
 	}
 	if lacking && n.write.isDue(now, wideRepeat) {
 		n.send(votersAt(own, v.present.Panels...), v.signedNote(n.count))
+	}
+	if lacking && (few || now.Sub(n.writeSince) >= wideRepeat) && n.spread.isDue(now, farRepeat) {
+		n.send(votersAt(accepted&^own, v.present.Panels...), v.signedNote(n.count))
 	}
 	return !lacking
 }
@@ -130,7 +141,7 @@ func (v *views) noteStalled(now time.Time, commits uint64) bool {
 // noteRefused reports whether a reader has sealed a voter against this delegate's commit. That too can only go into the next view.
 func (v *views) noteRefused(commits uint64) bool {
 	n := &v.notes
-	return n.count > commits && slices.ContainsFunc(votersAt(mesh.SetOf(v.site), v.present.Panels...), func(voter panel.Voter) bool {
+	return n.count > commits && slices.ContainsFunc(votersAt(v.present.Sites(), v.present.Panels...), func(voter panel.Voter) bool {
 		return n.heard[voter].Sealed && n.heard[voter].View == n.view
 	})
 }
@@ -168,7 +179,7 @@ func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64, oth
 	if now.Sub(n.read.due) >= awayTime || !v.cluster.Attached() { // it has not been asking
 		n.readSince = now
 	}
-	if len(awaited) > 0 && n.read.isDue(now, idleRepeat/2) {
+	if len(awaited) > 0 && n.read.isDue(now, farRepeat) {
 		n.send(awaited, panel.Note{View: n.view, Sealed: true})
 	}
 	if now.Sub(n.readSince) >= quietAfter {

@@ -109,7 +109,7 @@ func TestASurvivorWaitsForASilentRelayThatMayHaveANote(t *testing.T) {
 	w.commitOne()
 }
 
-// The only note is at a voter that is then dropped. The survivor hears of that from a site that has read the view at a relay.
+// The only notes are at voters that are then dropped. The survivor hears of that from a site that has read the view at a relay.
 func TestASurvivorThatHearsOfAMoveFromAnOutsiderMissesNoCommit(t *testing.T) {
 	c := newClub(t, 4)
 	mover, finder, survivor, outsider := c.at(0, 0), c.at(1, 0), c.at(2, 0), c.roster[3][0]
@@ -117,7 +117,7 @@ func TestASurvivorThatHearsOfAMoveFromAnOutsiderMissesNoCommit(t *testing.T) {
 	c.until("the last site is left out", func() bool { return !mover.record.sites().Has(3) })
 	c.run(time.Second)
 
-	dropped := func(site mesh.Site, id uint8) bool { return site == 1 && id == 0 }
+	dropped := func(site mesh.Site, id uint8) bool { return site <= 1 && id == 0 }
 	c.relays.misses = func(site mesh.Site, id uint8, q panel.Question) bool { return q.Note.Count > 0 || dropped(site, id) }
 	c.drops = func(from, to mesh.Host) bool { return to.Site == 1 && c.hosts[from].views.stamp.Newest > 0 }
 	c.vote(mesh.SetOf(0, 1, 2))

@@ -127,14 +127,14 @@ func (r *reformer) settle(past *memory) (l ledger, ok bool) {
 	return l, true
 }
 
-// readNotes asks the voters of the sites whose delegates have not sealed, if the step cannot end without that.
+// readNotes asks the voters of the sites whose delegates have not sealed, or have accepted, if the step cannot end without that.
 func (r *reformer) readNotes(past *memory) testimony {
 	m := r.host
 	if !m.quorumLost(m.gone(past.view)) || !past.sameView(&m.views.viewNews) {
 		return unread
 	}
 	s, _ := r.seals(past)
-	return m.views.readNotes(m.now, m.sites&^s.delegates, past.ledger.commits)
+	return m.views.readNotes(m.now, m.sites&^s.blank, past.ledger.commits)
 }
 
 // seals gathers those of a view, and reports whether a delegate that can be heard has yet to give one.

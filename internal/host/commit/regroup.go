@@ -42,13 +42,15 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 	return v.proposer.Chosen()
 }
 
-// readNotes asks the voters of the members that have not sealed, if the step cannot end without that.
+func (m attendee) hasAccepted() bool { return m.acceptor.accepted != 0 }
+
+// readNotes asks the voters of the members that have not sealed, or have accepted, if the step cannot end without that.
 func (d *delegate) readNotes(a *assembly) testimony {
 	if !a.outnumbered() {
 		return unread
 	}
 	unsealed := a.where(func(m attendee) bool { return !m.sealed })
-	said := d.host.views.readNotes(a.now, unsealed&^a.audible, d.host.Commits())
+	said := d.host.views.readNotes(a.now, unsealed&^a.audible|a.where(attendee.hasAccepted)&^unsealed, d.host.Commits())
 	if unsealed&a.audible != 0 {
 		return min(said, unread)
 	}

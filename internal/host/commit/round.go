@@ -154,6 +154,16 @@ func (r *round) agree() (value Fault, decided bool) {
 	return value, decided
 }
 
+// accepted returns the sites whose delegates are known to have accepted anything.
+func (r *round) accepted() (sites mesh.SiteSet) {
+	for i, s := range r.parts {
+		if s.acceptor.accepted != 0 {
+			sites = sites.With(r.cfg.Hosts[i][0].Site)
+		}
+	}
+	return sites
+}
+
 // lacksMajority reports whether a restart has left too few delegates to decide the step.
 func (r *round) lacksMajority() bool {
 	site, gone := &r.parts[r.site], r.gone(r.view)

@@ -5,8 +5,9 @@ import "github.com/braid-net/braid/internal/proto/mesh"
 // seals sums up what the sealed hosts of a view say of the highest step that any of them has yet to see decided.
 type seals[V any] struct {
 	delegates mesh.SiteSet
-	latest    acceptor[V] // of the highest ballot that those have accepted
-	unvoted   bool        // some host has not voted, and now never will
+	blank     mesh.SiteSet // those that have accepted nothing, so that no note at their sites has counted
+	latest    acceptor[V]  // of the highest ballot that those have accepted
+	unvoted   bool         // some host has not voted, and now never will
 }
 
 // add takes in one site's seal. Its acceptor is nil if its delegate has gone, and only other hosts have sealed.
@@ -14,6 +15,9 @@ func (s *seals[V]) add(site mesh.Site, a *acceptor[V], voted bool) {
 	s.unvoted = s.unvoted || !voted
 	if a != nil {
 		s.delegates = s.delegates.With(site)
+		if a.accepted == 0 {
+			s.blank = s.blank.With(site)
+		}
 		if a.accepted > s.latest.accepted {
 			s.latest = *a
 		}
@@ -36,7 +40,7 @@ const (
 	noted
 )
 
-// settle does so for a view of so many delegates. Half of them meet every majority. notes reads those of all the rest.
+// settle does so for a view of so many delegates. Half of them meet every majority. notes reads those of all but the blank.
 func (s *seals[V]) settle(delegates int, notes func() testimony) settlement {
 	switch half := 2*s.delegates.Len() >= delegates; {
 	case half && s.latest.accepted != 0:

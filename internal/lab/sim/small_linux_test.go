@@ -38,10 +38,12 @@ func TestASmallStepTakesThreeDelays(t *testing.T) {
 	for _, sites := range []int{2, 5, 12} {
 		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
 			heavy(t)
-			c := beginCalls(t, cluster(sites, 1, 1), even(sites, 100, 2000*delay), 0)
-			for _, kind := range []string{"all-reduce", "broadcast", "all-gather", "reduce-scatter"} {
-				got := c.time(kind, 32_000, 1, 1, 2, 100*time.Millisecond)
-				c.expect(max(got.first, slices.Max(got.took)) < 3.5*delay, "%s: %v", kind, got)
+			for i, delays := range []float64{5.5, 3.5} { // a site of one relay asks another for its second note
+				c := beginCalls(t, cluster(sites, 1+i, 1), even(sites, 100, 2000*delay), 0)
+				for _, kind := range []string{"all-reduce", "broadcast", "all-gather", "reduce-scatter"} {
+					got := c.time(kind, 32_000, 1, 1, 2, 100*time.Millisecond)
+					c.expect(max(got.first, slices.Max(got.took)) < delays*delay, "%s: %v", kind, got)
+				}
 			}
 		})
 	}

@@ -2,12 +2,12 @@ package panel
 
 import "math"
 
-// Note is what a relay remembers of the commits that its site's delegate has found in one view. It is kept only in memory,
+// Note is what a relay remembers of the commits that delegates have found in one view. It is kept only in memory,
 // so steps wait for no disk, and an old disk cannot bring back an old one. It says nothing of the relay's earlier lives.
 type Note struct {
 	View   uint64
-	Count  uint64 // of the run's commits, with the last that it found; zero if it has found none
-	Sealed bool   // the count never rises again, so the delegate can act on no other commit in this view
+	Count  uint64 // of the run's commits, with the last that was found; zero if none was
+	Sealed bool   // the count never rises again, so this relay vouches for no other commit in this view
 
 	Signature [16]byte // the hosts' own, of the count
 }

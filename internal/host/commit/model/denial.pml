@@ -1,5 +1,4 @@
-/* Rules for two notes, which the code does not follow yet: journal/bugs/relay-denies-its-note.md.
- * One step at three sites, with one voter each. Any one of those may lie, and any may restart. Sites 0 and 1 have accepted the commit,
+/* One step at three sites, with one voter each. Any one of those may lie, and any may restart. Sites 0 and 1 have accepted the commit,
  * and their delegates have been replaced, but may yet act on it. Site 2 survives: it may accept, until it seals and reads the notes.
  *
  * Checked: if the commit has been told, the survivor does not abandon the step.

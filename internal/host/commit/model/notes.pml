@@ -2,6 +2,8 @@
  * replaced. Its site has two relays, which may restart, and the mover may move the panel from any of them to any. The survivor has voted,
  * and may at any time seal and read the notes. It hears of a move from the mover, or through a relay's copy of the view.
  *
+ * One note stands for the two that are needed: see denial.pml.
+ *
  * Checked: if the finder has told of the commit, the survivor does not abandon the step.
  * Planted bugs: NO_WAIT (the finder does not wait for its note), NO_SEAL (a note may be left after it was read),
  * ANY_LIFE (a relay that has restarted is believed), ANY_WRITE (or may take the note), ONE_READ (one voter's word will do),

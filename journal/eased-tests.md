@@ -241,3 +241,15 @@ An independent reader went through the changed tests, proofs and promises at 0bb
 | `5af15cdc`, `6e7d207c`, `39952f78`, `16fc94c2`, `18f5b0d0` | As strict, or stricter |
 
 Two proofs failed, on a denied note in a job of several sites, and on DiLoCo's returning sites. Both are now [open bugs](untested.md).
+
+## When a commit came to need two notes
+
+A reader who had not written [the change](bugs/relay-denies-its-note.md) went through its three changed tests, and planted a bug under two.
+
+| Change | Verdict |
+| --- | --- |
+| A commit's only notes are at two voters that a move drops (`df01ddc7`) | As strict. It still fails if a view that drops a panel keeps its old state |
+| A forging relay answers every third note truly (`c891dd8d`) | As strict on what hosts enter: they are shown the same forgeries. It asks less of progress, which is a cost of the fix: one relay that spoils every note now holds up a job of two sites with one relay each. It is its site's only one, and could as well drop the data |
+| A small step takes five delays with one relay a site (`4bbfbcd6`) | Looser by just the recorded round trip. The old limit now holds for two relays a site, which had no test |
+
+The forging test passes even if `views.genuine` believes every answer, before the change as after it. We infer that warrants turn the forgeries away first, so that it no longer shows the loss of the run's secret alone.

@@ -31,3 +31,12 @@ No message or stored form has changed.
 
 **Test.** `TestARelayThatDeniesItsNoteCannotSplitAnOutcome` and `TestARelayThatDeniesItsNoteCannotSplitAnElasticOutcome` try every set of sites that the note may reach. Both split a step without the fix.
 Two older tests counted on one note, and were changed: `TestASurvivorThatHearsOfAMoveFromAnOutsiderMissesNoCommit` and `TestNoHostEntersAViewThatARelayHasForged`.
+`TestASmallStepTakesThreeDelays` has the cost. [A second reader](../eased-tests.md#when-a-commit-came-to-need-two-notes) checked all three.
+
+**Held back at first.** Its timing redrew the simulator's seeds, and two then showed older bugs: [a claim that was fenced](woken-founder-fences-a-claim.md), and [a leap of a clock](leap-before-the-first-bulletin.md).
+
+**Second reading.**
+
+- A revival reads the voters of every member, which include any two that counted. One note is still enough for a reader, since none is written before the commit is chosen.
+- The majority that can talk need not be the one that accepted. Its other sites accept on hearing that one has, and their voters then count: `TestAMajorityEndsAStepThoughItIsNotTheOneThatAccepted`.
+- A relay of 0.2.0 keeps no note, and its answer counts as one, as before. No reader takes it for a denial, so beside such relays a job may be lost, as in 0.2.0, but no step is split.

@@ -112,3 +112,33 @@ func TestARelayThatDeniesItsNoteCannotSplitAnElasticOutcome(t *testing.T) {
 		d.judge(t, told, survivor.Commits())
 	})
 }
+
+// The first site finds the commit chosen with the last, whose relay then dies with it. The second has yet to see every vote, and may have asked to abort.
+func TestAMajorityEndsAStepThoughItIsNotTheOneThatAccepted(t *testing.T) {
+	for _, impatient := range []bool{false, true} {
+		w := joined(t, 1, 1, 1)
+		finder, other := w.nodes[0], w.nodes[1]
+		for site := range 3 {
+			w.relays.stop(siteAt(site), 1)
+		}
+		w.pass(2 * patience)
+		w.openAll()
+		w.vote(other)
+		w.pass(4 * wan)
+		w.relays.misses = func(site mesh.Site, _ uint8, q panel.Question) bool { return site == siteAt(2) && q.Note.Count > 0 }
+		w.route = dropping(func(from, to *node) bool { return to == other && from != other })
+		w.voteExcept(other)
+		if impatient {
+			w.abort(other, Silent)
+		}
+		w.pass(time.Second)
+		if want := mesh.SetOf(siteAt(0), siteAt(2)); finder.round.accepted() != want || finder.Commits() != 0 {
+			t.Fatalf("sites %v have accepted, and %d commits are told of", finder.round.accepted().Sites(), finder.Commits())
+		}
+		w.relays.stop(siteAt(2), 0)
+		w.route = isolating(2)
+		if !w.until(time.Minute, func(n *node) bool { return n.site == 2 || n.Commits() == 1 }) {
+			t.Errorf("the majority is still in doubt; impatient is %v", impatient)
+		}
+	}
+}

@@ -11,6 +11,8 @@ Its hosts and the new relay then died, and the old voter was heard again. Anothe
 
 **Cost.** A job on one or two sites whose voters all fall silent before they are told of their successors commits nothing until three witnesses have the move, and names those that lack it. Any move that keeps a relay is as before.
 
+**Tried.** The first form also stopped a job in a cluster of one site that had lost five of six relays. No other site can have its state, so the rule does not apply there.
+
 **Tried,** on paper. An heir could wait for every relay of the member's site. That waits for any that has long been dead, and still misses the commit if the new one comes back with an empty disk.
 
 **Test.** `TestAJobIsNotRevivedFromBeforeACommitOnAPanelThatNoOtherRelayKnows`.

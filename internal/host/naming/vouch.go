@@ -190,9 +190,9 @@ func (k *Keeper) SuccessorWait(v panel.View) Wait {
 }
 
 // DropWait returns why an elastic run may not drop the older of a view's two panels yet, if it may not.
-// An heir that heard of no move would read the old voters' notes alone, and so miss every commit since.
+// An heir that heard of no move would read the old voters' notes alone, and so miss every commit since. A cluster of one site has no heirs.
 func (k *Keeper) DropWait(v panel.View) Wait {
-	if !k.cfg.Elastic || len(v.Panels) < 2 {
+	if !k.cfg.Elastic || len(v.Panels) < 2 || k.cfg.everySite().Len() < 2 {
 		return Wait{}
 	}
 	knows := func(old panel.Voter) bool {

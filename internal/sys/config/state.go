@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,7 +44,10 @@ func (n *Node) SyncRevocations() error {
 	if bytes.Equal(kept, n.Credentials.AllRevocations()) {
 		return nil
 	}
-	_ = n.Credentials.LearnRevocations(kept) // an earlier authority's lists are of no use
+	foreign := n.Credentials.LearnRevocations(kept) != nil
+	if err := n.learnSetAside(path); err != nil {
+		return err
+	}
 	all := n.Credentials.AllRevocations()
 	if len(all) == 0 {
 		return nil
@@ -51,7 +55,33 @@ func (n *Node) SyncRevocations() error {
 	if err := MakeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
+	if foreign { // or damaged. It may be this start that has the wrong folder
+		hash := sha256.Sum256(kept)
+		if err := replaceFile(fmt.Sprintf("%s.%x", path, hash[:8]), kept); err != nil {
+			return err
+		}
+	}
 	return replaceFile(path, all)
+}
+
+// learnSetAside takes in the lists that starts under other authorities have moved out of a file.
+func (n *Node) learnSetAside(path string) error {
+	folder, name := filepath.Split(path)
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), name+".") {
+			continue
+		}
+		lists, err := os.ReadFile(filepath.Join(folder, entry.Name()))
+		if err != nil {
+			return err
+		}
+		_ = n.Credentials.LearnRevocations(lists) // another authority's are of no use
+	}
+	return nil
 }
 
 func (n *Node) stateFile(suffix string) string {

@@ -247,6 +247,22 @@ func (s *socket) hasEnded() bool {
 	return s.ended
 }
 
+// leftCleanly reports whether a write has found the program gone, and its clean end had come first. It is for the goroutine that reads.
+func (s *socket) leftCleanly() bool {
+	if !s.unwritable.Load() || s.readAhead() != io.EOF {
+		return false
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.cut == nil
+}
+
+// orphaned reports whether the program is known to have closed with data unsent.
+func (s *socket) orphaned() bool {
+	is, _ := orphaned(s.TCPConn)
+	return is
+}
+
 // owed reports whether a program has written something, and ended, before any of it was sent.
 func (s *socket) owed() bool { return s.hasEnded() && s.early.Len()+s.unread() > 0 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -51,6 +52,7 @@ type splice struct {
 	received     chan struct{} // closed once nothing more will be written to the program
 	beginDiscard func()        // see unblock
 	discarded    int64         // bytes
+	withheld     int64         // bytes; see pass
 	refused      error         // why the stream took no more of what the program writes
 	seekEnd      func()        // makes the inbox look ahead
 
@@ -84,7 +86,7 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	s.beginDiscard = sync.OnceFunc(func() { sending.Go(s.discard) })
 	sending.Go(s.send)
 	err := s.receive()
-	if s.socket.unwritable.Load() {
+	if s.socket.unwritable.Load() || s.withheld > 0 {
 		sending.Wait() // closing the socket would discard what the program wrote before it left
 	}
 	if err == nil && s.programEnded.Load() {
@@ -99,6 +101,9 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	if s.discarded > 0 && ended && program.calls { // it may never see the reset, as a destination's client does
 		lose(errDropped)
 		return err
+	}
+	if s.withheld > 0 && err == nil && !program.calls { // likewise, of the far program
+		lose(errDropped)
 	}
 	if err != nil && halfClosed && program.wrote && !s.programEnded.Load() && finishing.Err() != nil {
 		lose(err)
@@ -134,15 +139,24 @@ func (s *splice) send() {
 	switch {
 	case err == nil:
 		s.programEnded.Store(true)
-		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
-	case s.socket.unreadable.Load(), s.finishing.Err() == nil && !s.socket.askedAfter.Load():
+		// If the other program is gone, what it wrote is no less good.
+		if err := sendCleanEnd(stream); errors.Is(err, errStalled) {
+			s.lose(err)
+		}
+	case s.socket.unreadable.Load():
 		s.fail(err)
+	case !s.stopping():
+		s.fail(err)
+		s.seekEnd() // for giveUp
 	default: // a forwarder is stopping, so the connection is broken only if what the other program wrote has no clean end
 		s.refused, exhausted = err, s.inbox.open.Done()
 		s.socket.forsaken.Store(true)
 		s.seekEnd()
 	}
 	if err != nil && s.finishing.Err() != nil && s.socket.outcome == io.EOF { // it had ended behind a blocked stream
+		s.lose(err)
+	}
+	if errors.Is(err, errStalled) && s.socket.leftCleanly() {
 		s.lose(err)
 	}
 	// After a half-close no read is waiting to be told of a reset, so look for one.
@@ -161,13 +175,18 @@ func (s *splice) send() {
 		case <-time.After(wait):
 		}
 	}
+	if s.finishing.Err() != nil && s.ctx.Err() == nil { // unless it is asked, the far forwarder takes the close for a broken connection
+		s.stopReceiving()
+	}
 }
+
+// stopping reports whether either forwarder is known to be.
+func (s *splice) stopping() bool { return s.finishing.Err() != nil || s.socket.askedAfter.Load() }
 
 // stopReceiving breaks the connection, unless the other program has ended. Otherwise one that does not read would be waited for.
 func (s *splice) stopReceiving() {
 	select {
 	case <-s.received:
-	case <-s.ctx.Done():
 	case <-s.inbox.looked:
 		silent := s.awaitEnd()
 		if !s.inbox.shut() {
@@ -198,6 +217,8 @@ func (s *splice) whileBlocked() error {
 		s.socket.rescue()
 	} else if s.socket.readAhead() == errStopping {
 		return errStopping
+	} else if s.socket.unwritable.Load() && !s.socket.leftCleanly() {
+		s.fail(errProgramGone)
 	}
 	return nil
 }
@@ -228,12 +249,10 @@ func (s *splice) discard() {
 
 // receive carries what the other program writes, and returns when the stream has no more to say.
 func (s *splice) receive() error {
-	lookAhead := func() error {
-		s.unblock()
-		s.inbox.lookAhead()
-		return nil
+	err := receiveRecords(writerFunc(s.pass), s.inbox)
+	if errors.Is(err, errStalled) {
+		s.giveUp()
 	}
-	err := receiveRecords(patientWriter{s.socket, s.ctx, lookAhead}, s.inbox)
 	if err != nil {
 		s.fail(err)
 		close(s.received)
@@ -243,6 +262,35 @@ func (s *splice) receive() error {
 	close(s.received)
 	_, _ = s.inbox.Read(make([]byte, 1)) // until either end closes it
 	return context.Cause(s.ctx)
+}
+
+// pass writes to the program. Once the forwarder is finishing, what comes for one that has ended and gone is dropped, and breaks nothing:
+// the other program is still owed what it wrote. Nor is a closed socket written to while its kernel holds some of that, which would be discarded.
+func (s *splice) pass(p []byte) (n int, err error) {
+	if s.withheld == 0 && (s.finishing.Err() == nil || !s.socket.orphaned()) {
+		n, err = patientWriter{s.socket, s.ctx, func() error {
+			s.unblock()
+			s.inbox.lookAhead()
+			return nil
+		}}.Write(p)
+		if !errors.Is(err, syscall.EPIPE) || s.finishing.Err() == nil {
+			return n, err
+		}
+	}
+	s.withheld += int64(len(p) - n)
+	if s.withheld > mostDiscarded {
+		s.lose(errUnread)
+		return n, errUnread
+	}
+	return len(p), nil
+}
+
+// giveUp is for when a program that is still there will not get the rest. If that had a clean end behind it, its writer cannot be told.
+// If some has yet to arrive, the far endpoint reports it.
+func (s *splice) giveUp() {
+	if s.inbox.shut() {
+		s.lose(errStalled)
+	}
 }
 
 // flush waits until the program's machine has all that was written to it. A reset
@@ -259,6 +307,7 @@ func (s *splice) flush() {
 			s.unblock()
 		}
 		if s.ctx.Err() != nil && time.Since(moved) > stallLimit {
+			s.giveUp()
 			return
 		}
 	}
@@ -291,6 +340,10 @@ func (w patientWriter) Write(p []byte) (int, error) {
 	}
 	return written, errStalled
 }
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func isClosed(c <-chan struct{}) bool {
 	select {

@@ -62,8 +62,12 @@ func slowConnection(t *testing.T) (near, far side) {
 }
 
 func interruptibleConnection(t *testing.T, outage *sync.RWMutex) (near, far side) {
+	return connectionBehind(t, func(addr string) string { return slowWayTo(t, addr, outage) })
+}
+
+func connectionBehind(t *testing.T, wayTo func(relay string) string) (near, far side) {
 	t.Parallel()
-	near.host, far.host = twoHostsBehind(t, func(addr string) string { return slowWayTo(t, addr, outage) })
+	near.host, far.host = twoHostsBehind(t, wayTo)
 	server := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer server.Close()
 	to := server.Addr().String()
@@ -169,6 +173,15 @@ func (s side) awaitForsaken() {
 	}
 }
 
+// awaitEnd returns once the program's end has reached its forwarder's kernel.
+func (s side) awaitEnd() {
+	for _, program := range s.inquiries.programs.Range {
+		for program.(*socket).open() {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
 // uploadEachWay has one program write more than the other's kernel holds, and end. The name is the reader's.
 func uploadEachWay(t *testing.T, then func(t *testing.T, name string, writer, reader side, size int)) {
 	for _, name := range []string{"destination", "client"} {
@@ -240,7 +253,7 @@ func TestASlowReaderThatWritesGetsAllThatAStoppedForwarderHadSent(t *testing.T) 
 
 func TestAWriterThatNeverReadsIsResetOnceTheOtherSideHasGone(t *testing.T) {
 	for name, leave := range map[string]func(side){
-		"closed":  func(s side) { s.program.Close() },
+		"closed":  func(s side) { s.program.Close(); s.awaitEnd() },
 		"stopped": func(s side) { must(0, <-s.stop(context.Background())) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -257,8 +270,12 @@ func TestAWriterThatNeverReadsIsResetOnceTheOtherSideHasGone(t *testing.T) {
 				_, err = client.program.Write(piece)
 				time.Sleep(2 * time.Millisecond)
 			}
-			if err := client.Finish(t.Context()); (err != nil) != (name == "stopped") {
-				t.Errorf("its forwarder stopped with %v", err)
+			err = client.Finish(t.Context())
+			if err == nil && name == "closed" { // the end may not have crossed in time
+				err = <-server.stop(t.Context())
+			}
+			if err == nil {
+				t.Error("data with a clean end behind it was dropped, and no error says so")
 			}
 		})
 	}

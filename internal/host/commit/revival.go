@@ -15,6 +15,7 @@ import (
 // reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
 // fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
 // A host that has voted can be excluded only then. If its part is needed, its site fences the old run at once, and leaves the rest to the heir.
+// While a host's own delegate is away, the other sites' do all that for it.
 
 // revival is a delegate's part in that, in one round.
 type revival struct {
@@ -22,8 +23,12 @@ type revival struct {
 	founding  *naming.Founding
 	fencing   bool // that founding only fences
 	failed    bool
+	leaps     bool // an idle view has used the next era's numbers
+	proposed  bool // the panel may have accepted a next view of its making
 	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
-	urgent    bool // some part is only at hosts of its site that are in doubt
+	urgent    bool // some part is only at hosts in doubt, which are of its site or are strays
+
+	strays hostList // other sites' hosts in doubt, which have turned to it since their own delegates are away
 }
 
 // mayCommit reports whether a record has seats enough.
@@ -52,6 +57,11 @@ func (e *Elastic) readAllNotes(others ...panel.Panel) testimony {
 
 // stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
 func (d *delegate) stateSurvives() bool {
+	return d.survivesWith(func(int) bool { return false })
+}
+
+// survivesWith is that, if some groups are held besides.
+func (d *delegate) survivesWith(held func(group int) bool) bool {
 	e := d.host
 	sites := append(e.record.holders(), d.presentSeat().Hosts)
 	for _, c := range e.post.remotes {
@@ -60,7 +70,7 @@ func (d *delegate) stateSurvives() bool {
 		}
 	}
 	return e.everyGroup(sites, func(group int) bool {
-		return slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
+		return held(group) || slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
 }
 
@@ -114,7 +124,7 @@ func (d *delegate) reviewDoubts(a *assembly) {
 		return
 	}
 	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated })
-	r.urgent = !r.abdicated && slices.ContainsFunc(d.hosts(), d.doubts) && (r.urgent || !d.stateSurvives())
+	r.urgent = !r.abdicated && (len(r.strays) > 0 || slices.ContainsFunc(d.hosts(), d.doubts)) && (r.urgent || !d.stateSurvives())
 	d.site.abdicated = r.abdicated
 }
 
@@ -139,18 +149,22 @@ func (d *delegate) isHeir() bool {
 // revive works towards that run, and reports whether it has begun.
 func (d *delegate) revive(a *assembly) bool {
 	e, r := d.host, &d.revival
-	next := e.record.abandoned(Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}).reseated(a.all, []Seat{d.presentSeat()})
+	f, last, leapt := Fault{a.gone.Sites()[0], TooFew, "every member has lost its first host"}, e.record, r.leaps
+	if leapt {
+		last = last.abandoned(f)
+	}
+	next := last.abandoned(f).reseated(a.all, []Seat{d.presentSeat()})
 	next.kept = 0
 	if r.founding == nil {
 		d.beginFounding(next.delegates)
 	}
 	founding := r.founding
-	if !d.leftAsKnown(founding.Running()) {
+	if !d.leftAsKnown(founding.LikelyViews()) || r.leaps != leapt {
 		return false
 	}
 	run, whole, done := founding.Advance(a.now, e.cfg.marked(next.draft()), make([]naming.Word, 1))
 	d.site.word = founding.Word()
-	if !d.hasStoppedRun() || !done || !e.learn(run, e.views.secret, whole) {
+	if !d.hasStoppedRun() || !done || r.leaps != leapt || !e.learn(run, e.views.secret, whole) {
 		return false
 	}
 	e.views.keeper.Inherit(founding)
@@ -164,7 +178,7 @@ func (d *delegate) endDoubts() {
 		r.fencing = true
 		d.beginFounding(e.record.delegates)
 	}
-	if !d.leftAsKnown(r.founding.Running()) {
+	if !d.leftAsKnown(r.founding.LikelyViews()) {
 		return
 	}
 	r.founding.Fence(e.post.now)
@@ -182,7 +196,10 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 		gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
 		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
 	})
-	d.revival.founding.Follow(e.views.run)
+	d.revival.founding.Follow(e.views.run, func(site mesh.Site) bool {
+		c := e.post.speaker(site)
+		return c == nil || c.latest.revives() || c.latest.record.round > e.record.round
+	})
 }
 
 // hasStoppedRun reports whether that founding has fenced the old run, with no commit that this host does not know of.
@@ -202,9 +219,9 @@ func (d *delegate) outlastsFence() bool {
 }
 
 // leftAsKnown reports whether some views that relays have are known to have decided nothing that a revival would undo. If one may have, that fails.
-func (d *delegate) leftAsKnown(views []panel.View) bool {
+func (d *delegate) leftAsKnown(views []naming.LastView) bool {
 	for _, v := range views {
-		if said := d.host.beyondRecord(v); said != noneNoted {
+		if said := d.beyondRecord(v); said != noneNoted {
 			d.revival.failed = said != unread
 			return false
 		}
@@ -213,7 +230,8 @@ func (d *delegate) leftAsKnown(views []panel.View) bool {
 }
 
 // beyondRecord returns what can be told of a view's commits, beyond those in this host's record.
-func (e *Elastic) beyondRecord(v panel.View) testimony {
+func (d *delegate) beyondRecord(v naming.LastView) testimony {
+	e := d.host
 	r, err := wire.Decode[record](v.State)
 	seat, _ := r.seatOf(e.cfg.Self.Site)
 	switch own := &e.record; {
@@ -224,8 +242,12 @@ func (e *Elastic) beyondRecord(v panel.View) testimony {
 	case Jumps(r.round, own.round), seat.delegate == e.post.incarnation && len(r.seats) == 1: // one that is long past, or its own from an earlier try
 		return noneNoted
 	case Jumps(own.round, r.round) || Jumps(own.steps.next, r.steps.next):
-		return unreadable
-	case !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.stamp):
+		if !v.Idle || Jumps(nextEra(own.round), r.round) || Jumps(nextEra(own.steps.next), r.steps.next) {
+			return unreadable
+		}
+		d.revival.leaps = true
+		return noneNoted
+	case v.Idle || !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.stamp):
 		return noneNoted
 	case v.Number == e.views.stamp.View: // it has missed a move
 		return e.readAllNotes(v.Panels...)
@@ -233,10 +255,23 @@ func (e *Elastic) beyondRecord(v panel.View) testimony {
 	return unreadable
 }
 
-// abdicates gives up this delegate's seat, if no member can be mended and the job could be revived. The next view would end it.
+// needsRevival reports whether no member can go on or be mended, though the job could be revived. A view without them would end it.
+// The other members' hosts count even if they are in doubt: they are excluded once every delegate has gone.
+func (d *delegate) needsRevival(a *assembly) bool {
+	if a.resigned() != a.all || d.host.record.steps.finished() || d.mendable(a) {
+		return false
+	}
+	others := (a.audible | a.gone) &^ mesh.SetOf(a.self)
+	return d.survivesWith(func(group int) bool {
+		return others&a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0
+	})
+}
+
+// abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
+// One that has proposed a view first learns which was chosen, since an heir cannot always tell that nothing has committed there.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
-	if a.resigned() != a.all || e.inDoubt(d.voted) || e.record.steps.finished() || d.mendable(a) || !d.stateSurvives() {
+	if e.inDoubt(d.voted) || d.revival.proposed || !d.needsRevival(a) {
 		return false
 	}
 	e.giveUpSeat()
@@ -246,3 +281,20 @@ func (d *delegate) abdicates(a *assembly) bool {
 
 // inDoubt reports whether the open step may commit, for all that is known from one vote.
 func (e *Elastic) inDoubt(voted bool) bool { return voted && e.mayCommit(&e.record) }
+
+// hearOfOrphanage takes in what a delegate has found, and excludes this host if the open step cannot commit with it.
+func (e *Elastic) hearOfOrphanage(n *notice, fromDelegate bool) {
+	switch {
+	case e.delegate != nil || n.record.round != e.record.round:
+		return
+	case fromDelegate:
+		e.orphaned, e.strayedAt = n.orphaned, time.Time{}
+	case n.orphaned && n.failure == healthy && !n.leaving && n.run == e.views.run && !e.post.hears(e.post.locals[0]):
+		e.orphaned, e.strayedAt = true, e.post.now
+	default:
+		return
+	}
+	if e.standing.seat != 0 && (n.abdicated || (n.orphaned && !e.inDoubt(e.own.voted))) {
+		e.giveUpSeat()
+	}
+}

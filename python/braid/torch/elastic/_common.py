@@ -20,6 +20,7 @@ from .._models._guard import digest
 from .._models._spoilt import local
 from .._models.fsdp import teams_of
 from ._fixed import Fixed
+from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
@@ -80,6 +81,7 @@ class Common:
         early_end: The last round's number and the furthest member's iteration, once all have left their loops and asked for it.
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
+        unsaved: The model's buffers that no state_dict() has.
         was_replaced: A state that differs from it has been loaded.
     """
 
@@ -100,7 +102,7 @@ class Common:
         for number, buffer in enumerate(self.buffers.values()):
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
-        self.fixed = Fixed(model)
+        self.fixed, self.unsaved = Fixed(model), Unsaved([model])
         self.early_end: tuple[int, int] | None = None
         self._as_synced: dict[str, int] = {}  # the digests of the site's own weights that were frozen at their last sync
 

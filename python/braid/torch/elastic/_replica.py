@@ -11,6 +11,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from ...errors import BraidError
 from .. import _compat
+from .._compat.buffers import slots
 from .._compat.fsdp import Unit
 from .._data import _collectives
 from .._data._staging import raw
@@ -20,10 +21,16 @@ from .._models._forecast import Forecast
 from .._models._guard import digest
 from .._models._snapshots import Weights
 from .._steps.sync import Sync
+from ._trained import Trained
+from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 
 MOST_SITES = 32
+_NOT_REPEATED = (
+    "a failed attempt changed a parameter before its `with` block, which was undone, and the next has not changed it again: "
+    "do that in every attempt at the iteration, or only `if attempt.committed`"
+)
 
 
 def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
@@ -116,7 +123,8 @@ class Buffers:
         self._module, self._sync, self._rank = module, sync, rank
         saved = module.state_dict(keep_vars=True).values()
         kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
-        self._names = [name for name, buffer in module.named_buffers() if id(buffer) in kept]
+        self._kept = {name for name, buffer in module.named_buffers() if id(buffer) in kept}
+        self._left_out = {name for name, _ in module.named_buffers(remove_duplicate=False)} - self._kept
         self._agreed: Tensor | None = None
 
     def digests(self) -> list[int]:
@@ -136,7 +144,10 @@ class Buffers:
             self._unpack(self._agreed)
 
     def _tensors(self) -> list[Tensor]:
-        return [self._module.get_buffer(name) for name in self._names]  # a forward pass may have replaced them
+        """A forward pass may have replaced them, or set one that was None."""
+        named = {name: buffer for name, buffer in self._module.named_buffers(remove_duplicate=False) if name not in self._left_out}
+        saved = self._kept if named.keys() <= self._kept else self._kept.union(slots(self._module, persistent=True))
+        return [buffer for name, buffer in sorted(named.items()) if name in saved and not hasattr(buffer, "to_local")]
 
     def _filled(self) -> list[Tensor]:
         return [tensor for tensor in self._tensors() if tensor.numel()]  # some get their size only in the first pass
@@ -160,6 +171,7 @@ class Replica:
     Attributes:
         teams: How many different parts of them the site's ranks hold: see Channel.
         buffer_teams: The same for their buffers. It is part of the job's state.
+        unsaved: Their buffers that no state_dict() has.
     """
 
     def __init__(self, modules: Iterable[torch.nn.Module], sync: Sync, rank: int) -> None:
@@ -176,6 +188,7 @@ class Replica:
         unsharded = [parameter for module in self._modules if not Unit.all_of(module) for parameter in module.parameters()]
         self._parameters = [*unsharded, *(parameter for unit in units for parameter in unit.parameters)]
         self._contents, self._frozen = Contents(), Weights()  # as the attempt began
+        self._weights, self.unsaved = Trained([*self._parameters, *in_ddp]), Unsaved(self._modules)
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._gradients = [Gradients(ddp, sync, f"model {number}", bool(units)) for number, ddp in enumerate(wrappers)]
         self._parts = [*self._gradients, *self._buffers]
@@ -190,12 +203,20 @@ class Replica:
         alike = len(self._site.exchange(digest([buffers.digests() for buffers in self._buffers]))) == 1
         return 1 if alike and self._only_shards else self.teams
 
-    def begin(self) -> None:
+    def begin(self, place: object) -> None:
         self._before_gradients = True
         for gradients in self._gradients:
             gradients.begin()
         self._contents = Contents(m for module in self._modules for m in module.modules() if not isinstance(m, DistributedDataParallel))
         self._frozen = Weights(parameter for parameter in self._parameters if not parameter.requires_grad)
+        self._weights.begin(place)
+
+    def enter(self) -> str:
+        """The `with` block begins. Returns why the attempt must not, if there is a reason."""
+        return "" if self._weights.enter() else _NOT_REPEATED
+
+    def end(self) -> None:
+        self._weights.end()
 
     def _refuse_old_gradients(self) -> None:
         """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
@@ -208,6 +229,7 @@ class Replica:
                 "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
             )
         self._before_gradients, self._had_gradients = False, self.with_gradients()
+        self._weights.has_gradients = True
 
     def with_gradients(self) -> list[int]:
         """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
@@ -237,10 +259,13 @@ class Replica:
 
     def lasting_change(self) -> str:
         """What the attempt has changed that cannot be put back, if anything."""
+        if self._weights.was_stepped:
+            return "an optimizer's state"
         return "a frozen parameter" if self._frozen.differ() else self._contents.lasting_change()
 
     def put_back(self) -> None:
         """The step has failed: leave no trace of the iteration."""
         self._sent = False
         self._contents.put_back()
+        self._weights.put_back()
         self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)

@@ -15,9 +15,11 @@ import torch.distributed as dist
 from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError
 from .. import _compat
+from .._compat.buffers import slots
 from .._data._site import Channel, Landing
 from .._models._guard import digest
 from ._packed import Packed, unpack
+from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 Digests = list[tuple[str, int]]
@@ -34,9 +36,11 @@ class State:
 
     The ranks of a team (see Channel) hold the same, so each saves only its share of the tensors.
     Every rank saves the digests of all that it holds, and one that loads must arrive at those.
+    Each also saves all its unsaved buffers, under negative numbers, for its peer alone.
     """
 
-    def __init__(self, parts: Mapping[str, Stateful], site: Channel, teams: int) -> None:
+    def __init__(self, parts: Mapping[str, Stateful], site: Channel, teams: int, unsaved: Unsaved) -> None:
+        self._unsaved = unsaved
         self._parts, self._site, self._team = parts, site, site.in_teams(teams)
 
     def named(self) -> list[tuple[str, Any]]:
@@ -60,7 +64,9 @@ class State:
             return _Taken(number, layout)
 
         outline = _replaced(Tensor, take_out, dicts)
-        return Packed({"progress": progress, "outline": outline, "digests": _digests(dicts)}, share)
+        index, unsaved = self._unsaved.save()
+        share.update({~place: tensor for place, tensor in enumerate(unsaved)})
+        return Packed({"progress": progress, "outline": outline, "digests": _digests(dicts), "unsaved": index}, share)
 
     def load(self, part: Bytes, source: list[str], first: bool) -> Any:
         """Load what the ``source`` sites packed, and return its progress. Every rank of the site must.
@@ -86,9 +92,12 @@ class State:
 
         dicts = _replaced(_Taken, put_in, mine["outline"])
         for key, stateful in self._parts.items():
+            if isinstance(stateful, torch.nn.Module):
+                _make_room(stateful, dicts[key])
             _load_in_place(stateful, dicts[key])
             if type(stateful).state_dict is torch.optim.Optimizer.state_dict:
                 _undo_casts(stateful.state, stateful.param_groups, dicts[key])
+        self._unsaved.load(mine["unsaved"], {~number: tensor for number, tensor in shares[self._team.rank].items() if number < 0})
         loaded = set(self.digests())
         name = self._first_at_any_rank(saved - loaded if first else saved ^ loaded)
         if name:
@@ -167,6 +176,14 @@ def _replaced(kind: type, replacement: Callable[[Any], Any], state: Any) -> Any:
         return result
 
     return _compat.state_dicts.map_leaves((kind, dict), visit, state, is_leaf=lambda value: isinstance(value, dict))
+
+
+def _make_room(model: torch.nn.Module, saved: Any) -> None:
+    """load_state_dict() refuses a value for a buffer that is None, as it may be until the first forward pass."""
+    for name, (module, attribute) in slots(model, persistent=True).items():
+        if getattr(module, attribute) is None and isinstance(saved, Mapping) and isinstance(saved.get(name), Tensor):
+            neighbours = itertools.chain(module.parameters(), module.buffers(), model.parameters())
+            setattr(module, attribute, saved[name].to(next(neighbours, saved[name]).device, copy=True))
 
 
 def _load_in_place(stateful: Any, saved: Any) -> None:

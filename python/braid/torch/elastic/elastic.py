@@ -178,7 +178,7 @@ class Elastic:
         self._sync = self._new_sync(job, dist.group.WORLD)
         self._site = self._sync.site.sending
         self._replica = self._new_replica(state)
-        self._state = State(state, self._site, self._replica.teams)
+        self._state = State(state, self._site, self._replica.teams, self._replica.unsaved)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
         self._has_checkpoint = False
@@ -250,7 +250,7 @@ class Elastic:
         while self._get_ready(iterations):
             self._guard.measure(self._state.digests)
             epochs.stamp(self._iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
-            self._replica.begin()
+            self._replica.begin((call, self._iteration))
             self._sync.riders[self] = self._ride
             attempt = self._attempt = Attempt(self)
             yield attempt
@@ -336,6 +336,7 @@ class Elastic:
 
     def _check_last_attempt(self) -> None:
         """Raise if a step has committed since it began, and was not counted."""
+        self._replica.end()
         attempt = self._attempt
         if attempt and self._job.commits != attempt._commits + attempt.committed and not self._behind:
             raise BraidError(_ONCE)
@@ -432,6 +433,7 @@ class Elastic:
 
     def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
         """Learn how an attempt ended, which began after so many commits."""
+        self._replica.end()
         job, error = self._job, self._settle(error)
         if error is None and not self._behind and job.commits != commits + 1:
             raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
@@ -769,6 +771,7 @@ class Attempt:
         if self.ended:
             raise BraidError(_ONCE)
         self._elastic._epochs.has_tried = True
+        self._elastic._leave_if(self._elastic._replica.enter())
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:

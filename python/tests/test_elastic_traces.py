@@ -1,0 +1,113 @@
+"""What a failed attempt has written to trained parameters is undone. See sites.py."""
+
+# ruff: noqa: F811 (the fixture is imported)
+
+import copy
+import random
+
+import pytest
+import torch
+from faults import abort_at_call
+from sites import Trainer, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
+
+COUNT = 6
+
+
+class Taught(torch.nn.Module):
+    """Its teacher requires gradients, and gets none."""
+
+    def __init__(self, write):
+        super().__init__()
+        self.student, self.teacher, self.write = network(), network(1), write
+
+    def forward(self, x):
+        with torch.no_grad():
+            for teacher, student in zip(self.teacher.parameters(), self.student.parameters(), strict=True):
+                if self.write == "in place":
+                    teacher.lerp_(student, 0.1)
+                elif self.write == "data":
+                    teacher.data.lerp_(student, 0.1)
+                else:
+                    teacher.data = teacher.lerp(student, 0.1)
+            target = self.teacher(x)
+        return self.student(x) - target
+
+
+class Renormed(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.net, self.table = network(), torch.nn.Embedding(16, 8, max_norm=0.5)
+
+    def forward(self, x):
+        return self.net(x + self.table(torch.arange(16)))
+
+
+@torch.no_grad()
+def decay(model):
+    for parameter in model.parameters():
+        parameter.mul_(0.9)
+
+
+def run(trainer, failures, how):
+    """The weights that it adds to the trainer's, in so many more iterations, in which the given attempts fail."""
+    model, optimizer, attempts, is_due = trainer.model, trainer.optimizer, 0, False
+    for attempt in trainer.elastic.attempts(trainer.elastic.iteration + COUNT):
+        iteration, attempts = attempt.iteration % COUNT, attempts + 1
+        if how == "late step" and is_due:
+            optimizer.step()
+        if how == "decay":
+            decay(model)
+        optimizer.zero_grad()
+        with abort_at_call(1, trainer.elastic.site == "north" and attempts in failures), attempt:
+            if how == "perturb":  # as FGM, whose undoing an exception skips
+                weight = next(model.parameters())
+                backup, weight.data = weight.data, weight.data + 0.1
+            loss_on(model, iteration, trainer.elastic.rank).backward()
+            if how == "perturb":
+                weight.data = backup
+        is_due = attempt.committed
+        if attempt.committed and how != "late step":
+            optimizer.step()
+    assert attempts == COUNT + len(failures)
+    return trainer.weights()
+
+
+def with_and_without_failures(rank, how, wrap):
+    module = Taught(how) if how in ("in place", "data", "new memory") else Renormed() if how == "max_norm" else network()
+    trainer = Trainer(wrap(module), torch.optim.SGD).join(3)
+    trainer.train(0)
+    start = copy.deepcopy(trainer.model.state_dict())
+    smooth = run(trainer, [], how)
+    trainer.model.load_state_dict(start)
+    return smooth == run(trainer, random.Random(how).sample(range(1, COUNT + 1), 3), how)
+
+
+@pytest.mark.parametrize("how", ["in place", "data", "new memory", "max_norm", "perturb", "decay", "late step"])
+def test_failed_attempts_change_no_bit_of_the_run(sites, how):
+    sites.launch(with_and_without_failures, how=how, wrap=ddp)
+    assert sites.result()
+
+
+def test_nor_of_a_sharded_one(sites):
+    sites.launch(with_and_without_failures, hosts=(0, 1), how="decay", wrap=fsdp)
+    assert sites.result()
+
+
+def unrepeatable(rank, steps):
+    trainer = Trainer().join(3)
+    for number, attempt in enumerate(trainer.elastic.attempts(3)):
+        trainer.optimizer.zero_grad()
+        if number == 1 and not steps:
+            decay(trainer.model)
+        with abort_at_call(1, rank.site == "north" and number == 1), attempt:
+            if steps:
+                with trainer.model.no_sync():
+                    loss_on(trainer.model, 0, 0).backward()
+                trainer.optimizer.step()
+            loss_on(trainer.model, attempt.iteration, trainer.elastic.rank).backward()
+
+
+@pytest.mark.parametrize(("steps", "words"), [(True, "an optimizer's state"), (False, "has not changed it again")])
+def test_a_site_stops_if_the_next_attempt_would_not_be_the_same(sites, steps, words):
+    sites.launch(unrepeatable, steps=steps)
+    assert failed(sites.ends(), "BraidError", words)

@@ -14,6 +14,10 @@ def drawn(site):
     return torch.randn(4, generator=torch.Generator().manual_seed(SITES.index(site)))
 
 
+def stopping(rank, at_all=True):
+    return lambda attempt: at_all and rank.site == "north" and attempt.iteration == 3 and rank.stop_once("stop")
+
+
 class Features(torch.nn.Module):
     """Random values, a count of its passes, and a cache whose size is its site's own."""
 
@@ -38,7 +42,7 @@ def with_features(rank, wrap, diloco=False):
     if diloco:
         weights = Learner(model).join().train(6)
     else:
-        weights = Trainer(model).join(3).train(6, lambda attempt: rank.site == "north" and attempt.iteration == 3 and rank.stop_once("stop"))
+        weights = Trainer(model).join(3).train(6, stopping(rank))
     return layer.random.tolist(), int(layer.passes), int(layer.first_passes), weights
 
 
@@ -60,7 +64,7 @@ def with_a_late_buffer(rank, wrap, persistent=True):
     layer = Lazy()
     layer.register_buffer("mean", None, persistent)
     trainer = Trainer(wrap(network().append(layer))).join(3)
-    weights = trainer.train(6, lambda attempt: persistent and rank.site == "north" and attempt.iteration == 3 and rank.stop_once("stop"))
+    weights = trainer.train(6, stopping(rank, persistent))
     return layer.mean.tolist(), weights
 
 

@@ -1,7 +1,7 @@
 """The trained parameters as they were when an attempt began, so that one which fails leaves no trace in them.
 
 A pass may write to them: it may move a teacher, scale an embedding's rows, or perturb weights and not get to undo that.
-A write through .data shows only in the values, so all are copied. That takes host memory, and is less than their gradients' journey.
+A write through .data shows only in the values, so all are copied, to host memory.
 """
 
 from __future__ import annotations
@@ -99,7 +99,7 @@ class Trained:
                 self._undone = set()
 
     def enter(self) -> bool:
-        """Whether the script has again written all that it wrote this early in a failed attempt. It may believe that to be done."""
+        """Whether the script has repeated what it wrote this early in a failed attempt. It may believe that to be done."""
         self._early = {key for key, version in self._versions.items() if own_version_of(self._parameters[key]) != version}
         return self._early >= self._undone
 

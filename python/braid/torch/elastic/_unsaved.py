@@ -30,13 +30,16 @@ class Unsaved:
         for number, model in enumerate(self._models):
             for name, (module, attribute) in slots(model, persistent=False).items():
                 buffer = getattr(module, attribute)
-                if buffer is not None and not torch.nn.parameter.is_lazy(buffer) and not buffer.is_meta and is_plain(local(buffer)):
+                if buffer is None or torch.nn.parameter.is_lazy(buffer) or buffer.is_meta:
+                    continue
+                if is_plain(local(buffer)):
                     yield f"{number}.{name}", module, attribute, buffer
 
     def save(self) -> tuple[dict[str, tuple[int, bool]], list[Tensor]]:
         """By name, each one's place in the list, since layers may share one, and whether its module has replaced it."""
         places: dict[int, int] = {}
-        index, tensors = {}, []
+        index: dict[str, tuple[int, bool]] = {}
+        tensors: list[Tensor] = []
         for name, _, _, buffer in self._all():
             if places.setdefault(id(buffer), len(tensors)) == len(tensors):
                 tensors.append(local(buffer).detach())

@@ -262,7 +262,7 @@ class _Model(Recoverer):
         if cleared and self._compressors.can_tell_iterations_apart():
             self._compressors.go_back(self._version())
         if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
-            forget = (forget and self._expects_gradients) or cleared
+            forget = (forget and self._expects_gradients) or cleared or self.restart.strays.are_pending
         elif ddp.static_graph and self.buckets.is_learning_graph():
             self.buckets.forget_graph(ddp)
             forget = True

@@ -16,6 +16,7 @@ from .._steps.sync import Sync
 from ._contents import Contents
 from ._snapshots import Weights
 from ._spoilt import is_clear, local, spoilt
+from ._strays import Strays
 
 Tensor = torch.Tensor
 
@@ -41,6 +42,7 @@ class Restart(Recoverer):
         self._weights_of_pass: Weights | None = None  # as the first backward pass since a forward pass began
         self._last_pass = NO_PASS  # of this try
         self._has_run_unnamed = False  # it has made a forward pass of which it has no snapshot
+        self.strays = Strays(self._parameters)
         sync.recoverers.add(self)
         if sync.position.is_named:
             self.begin_try(sync.position.iteration, again=False)
@@ -52,6 +54,7 @@ class Restart(Recoverer):
 
     def look(self) -> None:
         self._last_pass = backward_pass()
+        self.strays.look()
         if self._weights_of_pass is None:  # not in each of the passes that reentrant checkpoints run inside it
             self._weights_of_pass = Weights(parameter for parameter in self._parameters() if parameter.requires_grad)
 
@@ -64,6 +67,7 @@ class Restart(Recoverer):
     def begin_try(self, iteration: str, again: bool) -> None:
         if self._has_run_unnamed and self._sync.position.has_failed:
             raise self._sync.give_up(_UNNAMED)
+        self.strays.begin_try(again)
         if again:
             self._go_back()
         else:

@@ -3,10 +3,12 @@
 # ruff: noqa: F811 (the fixture is imported)
 
 import contextlib
+import os
 import random
 import time
 from datetime import timedelta
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
@@ -16,6 +18,7 @@ from sites import sites  # noqa: F401
 from torch.distributed.distributed_c10d import AllgatherOptions
 
 import braid
+from braid.torch.backend import _LEAST_SETUP
 from braid.torch.torchft import ProcessGroupBraid
 
 
@@ -166,3 +169,51 @@ def test_replicas_that_cannot_meet_fail_their_step_and_raise_nothing(lab, monkey
         group.recv([torch.ones(1)], 1, tag=1)
     summed(group)
     assert group.errored() is error
+
+
+def outliving_a_replica(rank, dies_in):
+    """There are two at east, of which the second dies, and one at west."""
+    number = 1 if rank.site == "west" else 2 * dist.get_rank()
+    if number == 0:
+        rank.store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        rank.note("port", rank.store.port)
+    group, address = ProcessGroupBraid(timedelta(seconds=2)), f"127.0.0.1:{rank.wait('port')}/quorum"
+    rank.note(f"ready {number}")
+    for other in range(3):
+        rank.wait(f"ready {other}")
+    began = time.monotonic()
+    with mock.patch(dies_in, lambda *args, **kwargs: os._exit(0)) if number == 2 else contextlib.nullcontext():
+        group.configure(f"{address}/1", rank.site, number, 3)
+    if number == 2:
+        return None  # the meeting has failed before it could die
+    with contextlib.suppress(RuntimeError, TimeoutError):
+        summed(group)
+    has_failed, is_prompt = bool(group.errored()), time.monotonic() - began < _LEAST_SETUP - 5
+    group.set_timeout(timedelta(seconds=PATIENT))
+    group.configure(f"{address}/2", rank.site, number, 2)
+    return has_failed, is_prompt, summed(group).item(), group.errored()
+
+
+@pytest.mark.parametrize("dies_in", ["_layout._swap_cards", "_layout.join", "backend.threads_group"])
+def test_a_replica_that_dies_as_a_quorum_meets_costs_the_others_only_their_timeout(sites, dies_in):
+    sites.launch(outliving_a_replica, "east", hosts=(0, 0), dies_in=f"braid.torch.{dies_in}")
+    sites.launch(outliving_a_replica, "west", dies_in=f"braid.torch.{dies_in}")
+    assert sites.end_of("east", 0) == sites.end_of("west", 0) == (True, True, 2, None)
+
+
+def test_replicas_that_fail_to_meet_in_their_timeout_get_ever_longer(monkeypatch):
+    given, outcomes = [], iter([False] * 5 + [True, False])
+
+    def meet(store, rank, size, timeout, limit):
+        given.append(limit)
+        if not next(outcomes):
+            raise TimeoutError("a replica did not come")
+        return mock.Mock()
+
+    monkeypatch.setattr("braid.torch.torchft.locate", lambda: None)
+    monkeypatch.setattr("braid.torch.torchft._Quorum.meet", meet)
+    monkeypatch.setattr("torchft.process_group.create_store_client", lambda *args, **kwargs: None)
+    group = ProcessGroupBraid(timedelta(seconds=6))
+    for _ in range(7):
+        group.configure("", "east", 0, 2)
+    assert given == [6, 12, 24, 48, 60, 60, 6]

@@ -199,11 +199,11 @@ class Layout:
         self.neighbours = self.by_site[cards[rank].site]
 
     @classmethod
-    def of_store(cls, store: Any, rank: int, size: int, timeout: float) -> Layout:
-        """The ranks that share a store. Its mailbox is new, and the caller's to close."""
+    def of_store(cls, store: Any, rank: int, size: int, timeout: float, limit: float | None = None) -> Layout:
+        """The ranks that share a store. Its mailbox is new, and the caller's to close. A ``limit`` shortens the wait for the others."""
         mailbox = once_started(lambda: Mailbox(timeout), timeout)
         own = Card(mailbox.site, mailbox.host, mailbox.address)
-        cards = _swap_cards(store, own, rank, size, timeout)
+        cards = _swap_cards(store, own, rank, size, limit or timeout)
         return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
 
     def with_other_sites(self, store: Any, timeout: float) -> Layout:

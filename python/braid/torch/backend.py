@@ -110,12 +110,18 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         """A group of the ranks that share a store."""
         return cls(store, Layout.of_store(store, rank, size, _setup_time(timeout)), timeout, owns_mailbox=True)
 
+    def _time_to_join(self, purpose: str) -> float:
+        return _setup_time(self.timeout)
+
+    def _connect_site(self, purpose: str, store: Any, rank: int, size: int, timeout: timedelta) -> Any:
+        return threads_group(store, rank, size, timeout)
+
     def _join(self, purpose: str) -> Sync:
-        job, neighbours = self.layout.join(purpose, _setup_time(self.timeout)), len(self.layout.neighbours)
+        job, neighbours = self.layout.join(purpose, self._time_to_join(purpose)), len(self.layout.neighbours)
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             store = dist.PrefixStore(f"{self.layout.name}{purpose}/{job.site}/{name}", self._store)
-            return threads_group(store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
+            return self._connect_site(purpose, store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
 
         # Other threads' calls must launch nothing beside the trainer's.
         store = None if purpose else dist.PrefixStore(f"{self.layout.name}/{job.site}/native", self._store)

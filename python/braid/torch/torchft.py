@@ -17,7 +17,7 @@ from .._connection import LOOK_EVERY
 from ..errors import AgentError, BraidError
 from ..job import locate
 from ._compat.autograd import after_backward, in_backward
-from ._layout import log
+from ._layout import Layout, log
 from ._steps._tries import Script
 from ._steps.sync import Sync
 from .backend import BraidProcessGroup, _setup_time
@@ -25,6 +25,22 @@ from .backend import BraidProcessGroup, _setup_time
 
 class _Quorum(BraidProcessGroup):
     """It is no part of the replica's own world, so its loss must not reach the next quorum."""
+
+    @classmethod
+    def meet(cls, store: Any, rank: int, size: int, timeout: timedelta, limit: float) -> _Quorum:
+        """As connect(), but each wait for the other replicas ends after ``limit`` seconds."""
+        layout = Layout.of_store(store, rank, size, _setup_time(timeout), limit)
+        group = cls(store, layout, timedelta(seconds=limit), owns_mailbox=True)
+        group.set_timeout(timeout)
+        return group
+
+    def _time_to_join(self, purpose: str) -> float:
+        return super()._time_to_join(purpose) if purpose else self.timeout.total_seconds()
+
+    def _connect_site(self, purpose: str, store: Any, rank: int, size: int, timeout: timedelta) -> Any:
+        group = super()._connect_site(purpose, store, rank, size, timeout if purpose else self.timeout)
+        group.set_timeout(timeout)
+        return group
 
     def _join(self, purpose: str) -> Sync:
         if not purpose:  # its first job
@@ -43,6 +59,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         super().__init__(timeout)
         self._aborted: Exception | None = None
         self._unjoined: Exception | None = None  # why this quorum has no job
+        self._next_limit = 0.0  # seconds for the replicas to meet, if the last quorum's have not
 
     def configure(self, *args: Any, **kwargs: Any) -> None:
         """If the replicas cannot meet, errored() says so. To raise would crash torchft's DDP, as it should only if the agent stays away."""
@@ -56,7 +73,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
             self._unjoined = error
 
     def _await_agent(self) -> None:
-        """The other replicas wait as long for this one."""
+        """The other replicas may go on without this one meanwhile."""
         deadline = time.monotonic() + _setup_time(self._timeout)
         while True:
             try:
@@ -68,7 +85,11 @@ class ProcessGroupBraid(ProcessGroupWrapper):
             time.sleep(LOOK_EVERY)
 
     def _create_pg(self, store: Any, rank: int, world_size: int) -> BraidProcessGroup:
-        group = _Quorum.connect(store, rank, world_size, self._timeout)
+        """A replica that has died holds up the others for their timeout. That may be too short to meet across the world, so it doubles."""
+        limit = max(self._timeout.total_seconds(), self._next_limit)
+        self._next_limit = min(2 * limit, _setup_time(self._timeout))
+        group = _Quorum.meet(store, rank, world_size, self._timeout, limit)
+        self._next_limit = 0.0
         group.sync.follows_backward = False  # torchft reports a failure itself, and backward() must not raise
         group.sync.stop_at_first_failure()
         return group

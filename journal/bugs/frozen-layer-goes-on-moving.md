@@ -16,3 +16,9 @@ It is still not synced. That needs a common copy of every frozen parameter, in f
 **Cost.** One more number for each weight in a sync, and up to two digests of each that is frozen. A run that resumes between a layer's last outer step and its averaging takes one more outer step of it.
 
 **Test.** `test_diloco_frozen.py`.
+
+**Two mistakes in that fix,** found by an independent check of it, each gave a wrong model with no error.
+- With a delay of a whole round, a layer that is frozen between its steps never took an outer step: its digest was noted after all its training.
+  Now none is noted for a weight that was trained while it travelled. Test: `test_so_it_is_if_all_training_is_beside_a_sync`.
+- A resumed run sends a fragment before the script has had an iteration in which to freeze the layer, so the old momentum moved it.
+  Checkpoints now name the frozen weights, which older ones do not. Test: `test_a_frozen_layer_stays_at_rest_when_the_run_resumes`.

@@ -99,3 +99,40 @@ def taking_turns(rank, at):
 def test_a_layer_that_is_frozen_only_between_its_steps_is_trained_as_any_other(sites, at):
     sites.launch(taking_turns, at=at)
     assert sites.result() == alone(26)
+
+
+def toggling(rank, freezes):
+    learner = Learner(network()).join(fragments=1, delay=INNER_STEPS)
+    for iteration in learner.diloco.iterations(5 * INNER_STEPS):
+        learner.model[0].requires_grad_(True)
+        learner.learn(iteration, [learner.diloco.rank])
+        learner.model[0].requires_grad_(not freezes)
+    return learner.weights()
+
+
+def test_so_it_is_if_all_training_is_beside_a_sync(sites):
+    sites.launch(toggling, freezes=False)
+    expected = sites.result()
+    sites.job += "-again"
+    sites.launch(toggling, freezes=True)
+    assert sites.result() == pytest.approx(expected, abs=1e-5)
+
+
+def resuming(rank):
+    learner, path = Learner(network()).join(), rank.folder / f"{rank.site}.pt"
+    if path.exists():
+        learner.diloco.load_state_dict(torch.load(path))
+    for iteration in learner.diloco.iterations(7 * INNER_STEPS):
+        learner.model[0].requires_grad_(iteration < INNER_STEPS)
+        learner.learn(iteration, [learner.diloco.rank])
+        if iteration == 4 * INNER_STEPS + INTERVAL - 1:  # while the layer travels
+            torch.save(learner.diloco.state_dict(), path)
+    return first_layer(learner)
+
+
+def test_a_frozen_layer_stays_at_rest_when_the_run_resumes(sites):
+    sites.launch(resuming)
+    expected = sites.result()
+    sites.job += "-again"
+    sites.launch(resuming)
+    assert sites.result() == expected

@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import pickle
+
 import numpy as np
 import pytest
 import torch
@@ -80,3 +82,9 @@ def with_a_rate_from_numpy(rank):
 def test_a_site_returns_though_numpy_has_worked_out_the_rate(sites):
     relaunch_north(sites, with_a_rate_from_numpy)
     assert sites.result("north")[0] == [0.01 * np.cos(1)] and sites.result()
+
+
+def test_a_pickled_tensor_is_not_compared_by_its_address():
+    tensors = torch.ones(2), torch.ones(2)
+    one, other = (_digests({"part": pickle.dumps(tensor)}) for tensor in tensors)
+    assert one == other

@@ -82,6 +82,7 @@ class Common:
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
         unsaved: The model's buffers that no state_dict() has.
+        were_frozen: The names of the weights that were frozen in the checkpoint, until the script has had an iteration.
         was_replaced: A state that differs from it has been loaded.
     """
 
@@ -103,6 +104,7 @@ class Common:
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed, self.unsaved = Fixed(model), Unsaved([model])
+        self.were_frozen: set[str] = set()
         self.early_end: tuple[int, int] | None = None
         self._as_synced: dict[str, int] = {}  # the digests of the site's own weights that were frozen at their last sync
 
@@ -154,14 +156,19 @@ class Common:
     def need_of(self, name: str) -> int:
         """The outer optimizer would go on moving a frozen weight. But a script may freeze one only between its steps."""
         parameter = self._trained[name]
-        if parameter.requires_grad:
+        if parameter.requires_grad and name not in self.were_frozen:
             return _STEP
         if torch.equal(local(parameter), local(self.weights[name]).to(parameter.dtype)):
             return _LEAVE
         return _AVERAGE if self._as_synced.get(name) == digest(parameter) else _STEP
 
-    def note_sync(self, name: str) -> None:
-        if not self._trained[name].requires_grad:
+    def frozen_names(self) -> list[str]:
+        return [name for name, parameter in self._trained.items() if not parameter.requires_grad or name in self.were_frozen]
+
+    def note_sync(self, name: str, was_trained: bool) -> None:
+        """What a weight has learnt while it travelled is still to have its outer step."""
+        self._as_synced.pop(name, None)
+        if not self._trained[name].requires_grad and not was_trained:
             self._as_synced[name] = digest(self._trained[name])
 
     def is_unsynced(self, leaf: str) -> bool:
@@ -245,10 +252,12 @@ class Exchange:
             outer.step()
             outer.zero_grad()
         copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
+        may_rest = set(common.frozen_names())
         for name, sent in self._sent.items():
             weight, mine = local(common.weights[name]), local(own[name])
+            was_trained = name in may_rest and not torch.equal(mine, sent)
             if name in frozen:  # but perhaps trained again while it travelled
                 mine.copy_(weight.add(mine.to(weight.dtype) - sent, alpha=keep * has_trained))
             else:
                 mine.copy_(weight.lerp(mine.to(weight.dtype), keep * has_trained))
-            common.note_sync(name)
+            common.note_sync(name, was_trained)

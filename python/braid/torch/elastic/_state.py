@@ -24,6 +24,8 @@ from ._unsaved import Unsaved
 Tensor = torch.Tensor
 Digests = list[tuple[str, int]]
 
+_PICKLED_TENSOR = b"_load_from_bytes"  # pickle names its storage by its address, so equal ones have different bytes
+
 
 class Stateful(Protocol):
     def state_dict(self) -> Any: ...
@@ -151,7 +153,8 @@ def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     elif isinstance(value, (set, frozenset)):  # whose order differs between processes
         yield name, sorted(digest(_digests({"": item})) for item in value)
     elif isinstance(value, (bytes, bytearray)):
-        yield name, hashlib.sha256(value).digest()
+        if _PICKLED_TENSOR not in value:
+            yield name, hashlib.sha256(value).digest()
     elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
         yield name, (value.dtype.str, value.shape, hashlib.sha256(value.tobytes()).digest())
 

@@ -37,6 +37,7 @@ _DELAY = 5  # iterations
 _STEPS = "\n\nschedulers' steps: "
 _SINCE = "\n\ntrained since: "
 _JUMPED = "\n\njumped"
+_FROZEN = "\n\nfrozen:\n"
 
 
 class DiLoCo:
@@ -151,13 +152,16 @@ class DiLoCo:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
         if self._progress.others.needs_proof():
             shared["unstepped"] += _JUMPED
+        if frozen := self._common.frozen_names():
+            shared["unstepped"] += _FROZEN + "\n".join(frozen)
         return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
         if self._run:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        unstepped, jumped, _ = state["common"]["unstepped"].partition(_JUMPED)
+        unstepped, _, frozen = state["common"]["unstepped"].partition(_FROZEN)
+        unstepped, jumped, _ = unstepped.partition(_JUMPED)
         unstepped, _, since = unstepped.partition(_SINCE)
         unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
@@ -168,6 +172,7 @@ class DiLoCo:
         count = int(steps) if steps and self._progress.has_trained else None
         self._progress.others.resume(self._common.iteration, count, bool(jumped))
         self._is_resumed, self._common.was_replaced = True, False
+        self._common.were_frozen = set(frozen.splitlines())
 
     def close(self, *, keep_own: bool = False) -> None:
         """Leave the job. The process's end does so too.
@@ -183,6 +188,7 @@ class DiLoCo:
         """Python may close it at any time after a loop is left, or never, so that changes nothing."""
         try:
             for iteration in run:  # noqa: UP028 (yield from would close the run)
+                self._common.were_frozen.clear()
                 yield iteration
         except GeneratorExit:
             if not self._progress.has_stopped:

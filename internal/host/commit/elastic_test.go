@@ -21,14 +21,17 @@ type club struct {
 	mail   []func()
 	lives  uint64
 	relays *relays
-	older  []mesh.Host // these speak protocol 2
+	older  []mesh.Host          // these speak protocol 2
+	tune   func(*ElasticConfig) // if set, it changes each new host's
 }
 
 const clubTick = 10 * time.Millisecond
 
 // newClub founds a job of sites with two hosts each.
-func newClub(t *testing.T, sites mesh.Site) *club {
-	c := &club{t: t, relays: newRelays(1), now: time.Unix(1e9, 0), hosts: map[mesh.Host]*Elastic{}, cut: map[mesh.Host]bool{}}
+func newClub(t *testing.T, sites mesh.Site) *club { return newTunedClub(t, sites, nil) }
+
+func newTunedClub(t *testing.T, sites mesh.Site, tune func(*ElasticConfig)) *club {
+	c := &club{t: t, tune: tune, relays: newRelays(1), now: time.Unix(1e9, 0), hosts: map[mesh.Host]*Elastic{}, cut: map[mesh.Host]bool{}}
 	for site := range sites {
 		c.roster = append(c.roster, []mesh.Host{{Site: site}, {Site: site, ID: 1}})
 	}
@@ -49,7 +52,7 @@ func (c *club) start(site mesh.Site) {
 			}
 			msg = asCarried(msg, from, to, c.older)
 			c.mail = append(c.mail, func() {
-				if !c.cut[from] && !c.cut[to] && c.hosts[to].Receive(c.now, from, msg) != nil {
+				if !c.cut[from] && !c.cut[to] && c.hosts[to] != nil && c.hosts[to].Receive(c.now, from, msg) != nil {
 					c.t.Fatalf("%v could not read a notice of %v", to, from)
 				}
 			})
@@ -62,9 +65,13 @@ func (c *club) start(site mesh.Site) {
 				}
 			}
 		}
-		c.hosts[from] = NewElastic(ElasticConfig{MinSites: 1, Weight: 1,
+		cfg := ElasticConfig{MinSites: 1, Weight: 1,
 			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives),
-				Secret: secretOf(from, c.lives, c.older), Protocol: newest}}, c.now)
+				Secret: secretOf(from, c.lives, c.older), Protocol: newest}}
+		if c.tune != nil {
+			c.tune(&cfg)
+		}
+		c.hosts[from] = NewElastic(cfg, c.now)
 	}
 }
 

@@ -37,7 +37,7 @@ func (d *delegate) assembly() *assembly {
 		case seat.delegate == e.post.incarnation:
 			m.news, m.suspect = &d.site, d.localSuspect()
 			a.audible = a.audible.With(seat.Site())
-		case e.post.outlived(seat):
+		case e.post.outlived(seat), d.revival.founding != nil: // one that wakes amid a revival is too late
 			a.gone = a.gone.With(seat.Site())
 		case c == nil || c.latest == nil || c.incarnation != seat.delegate:
 		case c.latest.failure == healthy:

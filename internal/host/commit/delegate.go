@@ -44,6 +44,11 @@ type delegate struct {
 	reserves map[mesh.Host]time.Time // see noteReserve
 	revival  revival
 
+	// See absentees.go.
+	watch      *naming.Watch
+	absentee   Fault
+	silentHeir *contact
+
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat
 	teams     uint64 // that have ended because a host gave up
@@ -52,10 +57,11 @@ type delegate struct {
 	summingAt time.Time // since when the members have all been in this round's step
 }
 
-func (d *delegate) beginRound() {
+// beginRound is told whether the new one differs from the last only by steps that did not commit.
+func (d *delegate) beginRound(idle bool) {
 	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	d.acceptor, d.proposer, d.voted, d.summingAt = acceptor[ruling]{}, proposer{}, false, time.Time{}
-	d.begun, d.checking, d.revival = 0, false, revival{}
+	d.begun, d.checking, d.revival = 0, false, d.revival.afterRound(idle)
 	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
@@ -75,8 +81,10 @@ func (d *delegate) work() bool {
 	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, v.secret, later) {
 		return true
 	}
+	d.absentee = Fault{}
+	d.watchHeir()
 	if (v.fenced && !d.outlastsFence()) || e.failure != healthy {
-		e.orphaned, d.site.orphaned = false, false
+		e.orphaned, d.site.orphaned, d.revival.possible = false, false, false
 		return false
 	}
 	v.required = v.stamp.Newest
@@ -325,6 +333,9 @@ func (d *delegate) localSuspect() Fault {
 
 func (d *delegate) suspect() Fault {
 	e := d.host
+	if d.absentee.exists() {
+		return d.absentee
+	}
 	if d.awaited.exists() && e.founding() != nil {
 		return d.awaited
 	}
@@ -355,7 +366,7 @@ func (d *delegate) suspect() Fault {
 }
 
 // hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step even by the relays' notes, and no site knows of a later round.
-// A site that has been silent for keepTime is not waited for: it may have left for good.
+// A site with no seat that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
 	if d.stuck(a) {
@@ -373,7 +384,7 @@ func (d *delegate) hopeless(a *assembly) bool {
 			return unasked(&speaker.latest.news)
 		}
 		return p.presence.lasted(c.heard) < keepTime
-	})
+	}) && !d.awaitsMember(a)
 }
 
 // gossip tells the other delegates and the site's hosts, and reports whether a round is under way.

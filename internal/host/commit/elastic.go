@@ -134,7 +134,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}}
+		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}, watch: naming.NewWatch(cfg.naming(asWatcher))}
 		e.delegate.founding = naming.NewFounding(cfg.naming(asFounder), cfg.Firsts, e.delegate.vacant)
 	}
 	return e
@@ -177,6 +177,9 @@ func (e *Elastic) founding() *naming.Founding {
 
 // Answered takes in a relay's answer.
 func (e *Elastic) Answered(now time.Time, a panel.Answer) {
+	if e.delegate != nil {
+		e.delegate.watch.Answered(&a)
+	}
 	founding := e.founding() != nil && e.founding().Answered(&a)
 	if e.views.answered(now, &a) || founding {
 		e.Tick(now)
@@ -532,7 +535,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if !n.vacant {
 		e.views.hearSecret(&e.cfg.Config, &n.viewNews)
 	}
-	if n.failure == lost && n.record.round == e.record.round {
+	if n.failure == lost && n.record.round == e.record.round && !e.knowsBetter(fromDelegate) {
 		e.failure = cmp.Or(e.failure, lost)
 	}
 	// One that has taken a revival's fence for a second founding stops alone.
@@ -589,7 +592,8 @@ func (e *Elastic) adopt(next record) {
 	default:
 		e.own, e.roots, e.site.watched, e.trial = stepState{}, 0, false, trial{}
 	}
-	e.record, e.orphaned = next, false
+	idle := e.standing.seat == 0 && e.record.idlesTo(&next)
+	e.record, e.orphaned = next, e.orphaned && idle
 	e.followMend(&next)
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
@@ -608,7 +612,7 @@ func (e *Elastic) adopt(next record) {
 		e.missed.extend(was.next, next.steps)
 	}
 	if e.delegate != nil {
-		e.delegate.beginRound()
+		e.delegate.beginRound(idle)
 		if seat.delegate == e.post.incarnation {
 			e.sit(seat)
 		}

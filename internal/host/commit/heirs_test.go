@@ -183,11 +183,28 @@ func stallAnHeir(t *testing.T) *club {
 func TestAnHeirGoesOnWithoutARivalThatStaysAway(t *testing.T) { stallAnHeir(t).wantOneHeir() }
 
 func TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob(t *testing.T) {
-	known.Issue(t, "two-heirs-revive-one-job", "never came about that the job is revived")
 	c := stallAnHeir(t)
 	c.until("its rival has given up on it", func() bool { return c.at(2, 0).delegate.site.word.Stage != 0 })
 	c.cut = map[mesh.Host]bool{c.roster[2][0]: true}
 	c.run(time.Second)
 	clear(c.cut)
+	c.wantOneHeir()
+}
+
+// It hears its own hosts throughout, and so does not withdraw.
+func TestAnHeirWhoseFenceGetsThroughAsItsRivalEndsItsClaimDoesNotLoseTheJob(t *testing.T) {
+	known.Issue(t, "two-heirs-revive-one-job", "never came about that the job is revived")
+	c, stalled := rivalHeirs(t), mesh.Site(3)
+	c.relays.misses = func(_ mesh.Site, _ uint8, q panel.Question) bool {
+		return q.Verb == panel.Fence && q.Gone[0].Host.Site == stalled
+	}
+	c.drawLevel(mesh.SetOf(3))
+	c.until("it has claimed the name", func() bool { return c.at(3, 0).delegate.site.word.Stage != 0 })
+	c.drawLevel(third)
+	c.until("its rival has given up on it", func() bool { return c.at(2, 0).delegate.site.word.Stage != 0 })
+	c.cut[c.roster[2][0]], stalled = true, 2
+	c.run(time.Second)
+	clear(c.cut)
+	c.relays.misses = nil
 	c.wantOneHeir()
 }

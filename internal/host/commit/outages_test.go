@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -63,7 +62,6 @@ func (c *club) stallHeir(at panel.Verb) {
 }
 
 func TestRestartedFirstHostsWaitForASilentMember(t *testing.T) {
-	known.Issue(t, "outage-loses-a-whole-member", "the healthy host .* is told")
 	for name, silence := range map[string]func(*club){
 		"its site is cut off":       func(c *club) { c.isolate(third) },
 		"its first host is cut off": func(c *club) { c.cut[c.roster[2][0]] = true },
@@ -87,7 +85,6 @@ func TestRestartedFirstHostsWaitForASilentMember(t *testing.T) {
 }
 
 func TestASiteThatHasCaughtUpTakesNoLossFromOneThatCouldNotHearIt(t *testing.T) {
-	known.Issue(t, "outage-loses-a-whole-member", "the healthy host .* is told")
 	for name, wholeSite := range map[string]bool{"its site is cut off": true, "its first host is": false} {
 		t.Run(name, func(t *testing.T) {
 			c := lastOfTwo(t)
@@ -111,7 +108,6 @@ func TestASiteThatHasCaughtUpTakesNoLossFromOneThatCouldNotHearIt(t *testing.T) 
 }
 
 func TestAnHeirThatLosesAHostBeforeEndingTheRunGivesWay(t *testing.T) {
-	known.Issue(t, "heir-loses-a-host", "never came about")
 	c := lastOfTwo(t)
 	c.restartFirst(0)
 	c.stallHeir(panel.Fence)
@@ -124,7 +120,6 @@ func TestAnHeirThatLosesAHostBeforeEndingTheRunGivesWay(t *testing.T) {
 }
 
 func TestAnHeirThatLosesAHostAfterEndingTheRunIsServedByASiteThatHasCaughtUp(t *testing.T) {
-	known.Issue(t, "heir-loses-a-host", "never came about")
 	c := lastOfTwo(t)
 	c.restartFirst(0)
 	c.stallHeir(panel.Store)
@@ -144,7 +139,6 @@ func TestAnHeirThatLosesAHostAfterEndingTheRunIsServedByASiteThatHasCaughtUp(t *
 }
 
 func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {
-	known.Issue(t, "woken-first-host-loses-a-revival", "the healthy host .* is told")
 	for _, stall := range []time.Duration{0, 3 * askTime} {
 		for _, hears := range []mesh.SiteSet{mesh.SetOf(0), mesh.SetOf(1), pair} {
 			t.Run(fmt.Sprint(stall, hears.Sites()), func(t *testing.T) {
@@ -182,7 +176,6 @@ func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {
 }
 
 func TestASiteWaitsForASilentHeirThatHasEndedTheRun(t *testing.T) {
-	known.Issue(t, "pause-in-a-revival", "the healthy host .* is told")
 	c := lastOfTwo(t)
 	c.restartFirst(0)
 	c.stallHeir(panel.Store)
@@ -198,4 +191,42 @@ func TestASiteWaitsForASilentHeirThatHasEndedTheRun(t *testing.T) {
 	c.until("the job is revived", func() bool { return c.seated(0) })
 	c.run(2 * askTime)
 	c.wantWell(pair)
+}
+
+// endings are the ways for a silent first host of a site to be known to have gone.
+var endings = map[string]func(c *club, site mesh.Site){
+	"a relay sees it end": func(c *club, site mesh.Site) {
+		c.relays.at[site][0].HostEnded(panel.Process{Host: c.roster[site][0], ID: c.at(site, 0).cfg.Process})
+	},
+	"it leaves the cluster file": func(c *club, site mesh.Site) { c.relays.hosts[site] = 0 },
+}
+
+func TestALossIsToldOnceASilentMemberIsKnownToHaveGone(t *testing.T) {
+	for name, end := range endings {
+		t.Run(name, func(t *testing.T) {
+			c := needingTwo(t, 3)
+			c.isolate(third)
+			c.restartFirst(0)
+			c.restartFirst(1)
+			c.run(2 * keepTime)
+			c.wantWell(pair)
+			end(c, 2)
+			c.until("the loss is told", func() bool { return c.at(0, 1).Err() == ErrLost && c.at(1, 1).Err() == ErrLost })
+		})
+	}
+}
+
+func TestASiteStopsWaitingForAnHeirThatIsKnownToHaveGone(t *testing.T) {
+	for name, end := range endings {
+		t.Run(name, func(t *testing.T) {
+			c := lastOfTwo(t)
+			c.restartFirst(0)
+			c.stallHeir(panel.Store)
+			c.cut[c.roster[0][0]] = true
+			c.run(2 * keepTime)
+			c.wantWell(pair)
+			end(c, 0)
+			c.until("it stops", func() bool { return c.at(1, 1).Err() != nil })
+		})
+	}
 }

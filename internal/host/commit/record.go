@@ -84,6 +84,11 @@ func (r *record) seatOf(site mesh.Site) (seat Seat, ok bool) {
 	return r.seats[i], true
 }
 
+// idlesTo reports whether a later record has the same seats and commits. A revival always changes the seats.
+func (r *record) idlesTo(later *record) bool {
+	return r.job == later.job && r.view == later.view && r.steps.commits == later.steps.commits && !Jumps(r.round, later.round) && !later.steps.finished()
+}
+
 // displaces reports whether a host's site has been seated without it, since the round of its own last seat.
 func (r *record) displaces(h mesh.Host, seated uint64) bool {
 	last, ok := r.seatOf(h.Site)

@@ -21,14 +21,29 @@ import (
 type revival struct {
 	readyAt   time.Time // since when its site has been level
 	founding  *naming.Founding
-	fencing   bool // that founding only fences
+	fencing   bool   // that founding only fences
+	attempt   uint64 // the first that its next founding may use
 	failed    bool
+	possible  bool // the state survives, and no relay has ruled a revival out
+	lent      bool // see lendState
 	leaps     bool // an idle view has used the next era's numbers
 	proposed  bool // the panel may have accepted a next view of its making
 	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
 	urgent    bool // some part is only at hosts in doubt, which are of its site or are strays
 
 	strays hostList // other sites' hosts in doubt, which have turned to it since their own delegates are away
+}
+
+// afterRound returns what is left of that in the next round. A delegate that was replaced may wake, and abort steps
+// by itself. A founding outlives that, since it may have ended the old run, and nobody else could then follow that.
+func (r *revival) afterRound(idle bool) revival {
+	switch {
+	case !idle:
+		return revival{}
+	case r.founding == nil:
+		return revival{attempt: r.attempt}
+	}
+	return revival{readyAt: r.readyAt, founding: r.founding, fencing: r.fencing, attempt: r.attempt, failed: r.failed, leaps: r.leaps}
 }
 
 // mayCommit reports whether a record has seats enough.
@@ -85,10 +100,15 @@ func (n *notice) revives() bool { return n.word.Run != panel.RunID{} }
 func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
 	p := d.host.post
 	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
-		n := c.last
-		return n != nil && n.orphaned && !n.leaving && n.failure == healthy && n.record.job == p.record.job && n.record.round == p.record.round &&
-			p.now.Sub(c.lastAt) < keepTime && match(n)
+		return d.saysOrphaned(c.last) && (p.now.Sub(c.lastAt) < keepTime || c == d.silentHeir) && match(c.last)
 	})
+}
+
+// saysOrphaned reports whether a notice says so of this round. An heir's word also holds for the rounds that its founding outlives.
+func (d *delegate) saysOrphaned(n *notice) bool {
+	own := &d.host.record
+	return n != nil && n.orphaned && !n.leaving && n.failure == healthy && n.record.job == own.job &&
+		(n.record.round == own.round || (n.revives() && n.record.round < own.round && n.record.idlesTo(own)))
 }
 
 // tendOrphan does the work of a delegate without a seat. It reports whether the job may yet be revived, and whether it just has been.
@@ -100,6 +120,7 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 	if a.gone == a.all && (survives || told) {
 		found = d.lastWord(a)
 	}
+	d.revival.possible = survives && (found == noneNoted || found == unread)
 	hopeful = ((survives || told) && (found == noneNoted || found == unread)) || d.hearsOfRevival()
 	d.site.orphaned, d.awaited = survives && found == noneNoted, Fault{}
 	if f := d.revival.founding; f != nil {
@@ -112,9 +133,32 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 	}
 	if !d.site.orphaned || !d.isLevel(&d.site) {
 		d.revival.readyAt = time.Time{}
+		if f := d.revival.founding; d.site.orphaned && f != nil && f.LastViews() == nil { // it has ended nothing, so another site can
+			d.withdraw()
+		}
 		return hopeful, false
 	}
+	d.lendState()
 	return true, d.isHeir() && d.revive(a)
+}
+
+// withdraw drops this delegate's founding. A rival may end its claim, so a later one needs another id.
+func (d *delegate) withdraw() {
+	r := &d.revival
+	r.founding, r.attempt, d.site.word = nil, r.founding.Word().Attempt+1, naming.Word{}
+}
+
+// lendState has this site, which is level, serve the state to an heir that has ended the old run and must catch up again.
+// A host that has fetched its part serves it only from its reserve, and is asked for that when its team ends.
+func (d *delegate) lendState() {
+	e, r := d.host, &d.revival
+	needed := d.hearsOfOrphanage(func(n *notice) bool { return n.revives() && !d.isLevel(&n.news) })
+	unserved := !e.InReserve() || slices.ContainsFunc(d.hosts(), func(c *contact) bool { return c.latest != nil && len(c.latest.inReserve) == 0 })
+	if needed && unserved && !r.lent && r.founding == nil {
+		d.teams++
+		r.lent = true
+	}
+	r.lent = r.lent && needed
 }
 
 // reviewDoubts finds whether the job needs the hosts of this site that are in doubt, and whether they may be excluded.
@@ -123,7 +167,7 @@ func (d *delegate) reviewDoubts(a *assembly) {
 	if a.gone != a.all {
 		return
 	}
-	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated })
+	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated && n.record.round == d.host.record.round })
 	r.urgent = !r.abdicated && (len(r.strays) > 0 || slices.ContainsFunc(d.hosts(), d.doubts)) && (r.urgent || !d.stateSurvives())
 	d.site.abdicated = r.abdicated
 }
@@ -140,7 +184,7 @@ func (d *delegate) isHeir() bool {
 	}
 	rival := func(c *contact) bool { return goesFirst(c) && c.latest.revives() }
 	if f := d.revival.founding; f != nil && f.Word().Stage == 0 && f.LastViews() == nil && slices.ContainsFunc(p.remotes, rival) { // they began on two sides of a partition
-		d.revival.founding, d.site.word = nil, naming.Word{}
+		d.withdraw()
 	}
 	announced := p.now.Sub(firstTime(&d.revival.readyAt, p.now)) >= steadyTime
 	return d.revival.founding != nil || (announced && !d.hearsOfRevival() && !slices.ContainsFunc(p.remotes, goesFirst))
@@ -196,7 +240,7 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 		gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
 		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
 	})
-	d.revival.founding.Follow(e.views.run, func(site mesh.Site) bool {
+	d.revival.founding.Follow(e.views.run, d.revival.attempt, func(site mesh.Site) bool {
 		c := e.post.speaker(site)
 		return c == nil || c.latest.revives() || c.latest.record.round > e.record.round
 	})

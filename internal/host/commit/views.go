@@ -108,6 +108,7 @@ const (
 	asProposer
 	asMover
 	asNoter
+	asWatcher
 )
 
 // enter takes up a view, with no seal. The secret counts only if the run is new to it.

@@ -33,9 +33,10 @@ type LastView struct {
 	Idle bool
 }
 
-// Follow makes this an heir's founding. It must come before the first Advance.
+// Follow makes this an heir's founding. It must come before the first Advance. attempt is past any that this heir has withdrawn.
 // contends reports whether another site's delegate may be at work as an heir too.
-func (f *Founding) Follow(run panel.RunID, contends func(mesh.Site) bool) {
+func (f *Founding) Follow(run panel.RunID, attempt uint64, contends func(mesh.Site) bool) {
+	f.word.Attempt = attempt
 	f.cfg.heir, f.legacy = true, legacy{forerunner: run, contends: contends, rivals: map[panel.RunID]time.Duration{}}
 }
 

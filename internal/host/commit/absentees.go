@@ -1,0 +1,63 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// Silence does not show that a job is lost. A member's delegate may go on with it, and so may an heir that has ended the old run.
+// Those are waited for until they speak, are replaced or removed, or a relay has seen them or their run end.
+
+const mayGoOn = "may go on with the job; if it is gone, start it or a spare, or take it out of the cluster file"
+
+// awaitsMember reports whether some member's site is silent, and its delegate may be alive.
+func (d *delegate) awaitsMember(a *assembly) bool {
+	p, v := d.host.post, &d.host.views
+	silent := a.where(func(m attendee) bool {
+		c := p.remote(m.seat.Hosts[0])
+		return c != nil && p.speaker(m.seat.Site()) == nil && (c.last == nil || (c.last.failure == healthy && !c.last.leaving))
+	}) &^ a.gone
+	if silent == 0 {
+		return false
+	}
+	d.watch.Ask(a.now, v.run, silent)
+	for _, m := range a.members {
+		if h := m.seat.Hosts[0]; silent.Has(h.Site) && d.watch.Awaits(h, v.present) {
+			d.absentee = hostFault(h, Silent, mayGoOn)
+			return true
+		}
+	}
+	return false
+}
+
+// watchHeir finds whether a silent heir is to be waited for. Once the old run has ended, no other site can take over.
+func (d *delegate) watchHeir() {
+	e, p := d.host, d.host.post
+	d.silentHeir = nil
+	if e.standing.seat != 0 || !e.views.keeper.Ended() {
+		return
+	}
+	i := slices.IndexFunc(p.remotes, func(c *contact) bool {
+		return d.saysOrphaned(c.last) && c.last.revives() && p.now.Sub(c.lastAt) >= keepTime && p.speaker(c.host.Site) == nil
+	})
+	if i < 0 {
+		return
+	}
+	c := p.remotes[i]
+	d.watch.Ask(p.now, c.last.word.Run, mesh.SetOf(c.host.Site))
+	if d.watch.Awaits(c.host, panel.View{}) {
+		d.silentHeir, d.absentee = c, hostFault(c.host, Silent, mayGoOn)
+	}
+}
+
+// knowsBetter reports whether this host has grounds of its own to expect a revival. A loss that another host
+// tells it of may only mean that the two could not hear each other. If it is true, this host's delegate will find so too.
+func (e *Elastic) knowsBetter(fromDelegate bool) bool {
+	if e.delegate != nil {
+		return e.delegate.revival.possible
+	}
+	level := e.standing.holds == e.Commits()+1 && e.held == e.standing.holds
+	return level && !fromDelegate && !e.record.steps.finished()
+}

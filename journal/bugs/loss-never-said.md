@@ -6,7 +6,7 @@
 
 **Cause.** It was told only once every site that had ever been met could be heard.
 
-**Fix.** A site that has been silent for 30 s is not waited for.
+**Fix.** A site that has been silent for 30 s is not waited for, [unless it is a member](outage-loses-a-whole-member.md).
 
 **Cost.** Were the job going on at such a site, the rest would be told that it is lost. That site is not harmed, and a job that they found again ends when the two meet.
 

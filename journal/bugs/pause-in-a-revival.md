@@ -6,4 +6,8 @@
 
 **Cause.** An heir's word lapsed after 30 s of silence. Its fence was then taken for a second founding.
 
-**Test.** `TestASiteWaitsForASilentHeirThatHasEndedTheRun`, expected to fail.
+**Fix.** Once the old run has ended, nobody else can take over. So the heir is waited for, by name, until a relay has seen it or its new run end, or it is replaced or out of the cluster file (`watchHeir`). That only waits, and so cannot fork a job.
+
+**Cost.** If the heir's machine dies unseen just then, the others wait where they got an error.
+
+**Test.** `TestASiteWaitsForASilentHeirThatHasEndedTheRun`. `TestASiteStopsWaitingForAnHeirThatIsKnownToHaveGone` shows that the wait ends.

@@ -27,4 +27,5 @@
 **Open.** An heir that stalls for longer, and ends the old run in the round trips after its rival has given up on it, still stops both. To go on, one would have to know that the other never began, and relays keep only the id of an ended run: [the same gap](left-out-site-gives-up-its-state.md) loses the job when an heir dies.
 
 **Test.** `TestTwoSitesThatCannotHearEachOtherReviveAJobOnce` in the simulator, `TestOneOfTwoHeirsThatCannotHearEachOtherRevivesTheJob` and `TestAnHeirGoesOnWithoutARivalThatStaysAway`.
-`TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob` is expected to fail.
+`TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob` passes since an heir that cannot hear its own hosts [withdraws](heir-loses-a-host.md).
+`TestAnHeirWhoseFenceGetsThroughAsItsRivalEndsItsClaimDoesNotLoseTheJob` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -136,6 +137,32 @@ func TestAnHeirThatLosesAHostAfterEndingTheRunIsServedByASiteThatHasCaughtUp(t *
 	c.drawLevel(mesh.SetOf(0))
 	c.until("the job is revived", func() bool { return c.seated(0) })
 	c.wantWell(pair)
+}
+
+func TestAnHeirAsksASiteThatMissedTheLastCommitAndHasCaughtUp(t *testing.T) {
+	known.Issue(t, "heir-loses-a-host", "would not ask the only site")
+	c := needingTwo(t, 3)
+	c.restartOther(2)
+	c.run(time.Second)
+	if c.vote(pair) != 1 {
+		t.Fatal("the members did not commit")
+	}
+	c.restartOther(1)
+	c.run(time.Second)
+	c.restartFirst(0)
+	c.run(2 * askTime)
+	c.relays.ignored = panel.Store
+	c.each(mesh.SetOf(0, 2), func(e *Elastic) { e.Hold(c.now, 1) })
+	c.run(20 * clubTick)
+	c.each(mesh.SetOf(0, 2), func(e *Elastic) { e.Ready(c.now) })
+	c.until("the heir has ended the run", c.at(2, 0).views.keeper.Ended)
+	c.restartOther(0)
+	c.run(time.Second)
+	c.relays.ignored = 0
+	c.until("the only holder of a part is asked for it", c.at(2, 1).InReserve)
+	if !slices.ContainsFunc(c.at(0, 1).Reserves(), func(hosts []mesh.Host) bool { return hosts[0].Site == 2 }) {
+		t.Error("the heir's new host would not ask the only site that has its part")
+	}
 }
 
 func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {

@@ -126,3 +126,15 @@ def test_a_move_that_is_undone_by_subtraction_is_not_begun_again(sync):
     module.weight.detach().add_(0.05).sub_(0.05)
     with pytest.raises(JobLostError, match="weights have changed"):
         restart.begin_try("0", again=True)
+
+
+def test_a_load_of_the_same_bits_is_no_change_but_a_transposition_is(sync):
+    module = torch.nn.Linear(8, 8)
+    restart = Restart(sync, [module], module.parameters)
+    restart.begin_try("0", again=False)
+    module.load_state_dict({name: value.clone() for name, value in module.state_dict().items()})
+    restart.begin_try("0", again=True)
+    with torch.no_grad():
+        module.weight.t_()
+    with pytest.raises(JobLostError, match="weights have changed"):
+        restart.begin_try("0", again=True)

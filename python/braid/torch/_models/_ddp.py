@@ -275,6 +275,10 @@ class _Model(Recoverer):
     def is_in_pass(self) -> bool:
         return _compat.autograd.may_reach(self._module.parameters())
 
+    def begin_try(self, iteration: str, again: bool) -> None:
+        if self._compressors.states:
+            self._compressors.begin_try(self._version(), again)
+
     def recover(self, setback: Setback) -> None:
         self._has_failed |= setback.failed
         self._is_undone |= setback.spoilt_forward and self._in_iteration
@@ -340,6 +344,8 @@ class _Compressors:
         self._version: int | None = None  # the weights', when they were saved
         self._is_new = False
         self._sees_updates = False  # one through .data leaves the version as it is
+        self._of_try: list[dict[str, Any]] | None = None  # as this try's first pass found them
+        self._version_of_try = -1  # as it began
 
     def can_tell_iterations_apart(self) -> bool:
         return self._sees_updates or all(saved["iter"] == 0 for saved in self._saved)
@@ -347,12 +353,26 @@ class _Compressors:
     def begin_iteration(self) -> None:
         self._is_new = True
 
+    def begin_try(self, version: int, again: bool) -> None:
+        """A retry has the weights that the try began with, whatever their version: the script may have loaded them."""
+        if again and self._of_try is not None:
+            self._saved, self._version = self._of_try, version
+            self.go_back(version)
+        elif again and self._version == self._version_of_try:
+            self._version = version
+        self._of_try, self._version_of_try = None, version
+
     def save(self, version: int) -> None:
         """A pass is about to change them. It is an iteration's first if the gradients were cleared, or the weights have changed."""
         self._sees_updates |= self._version not in (None, version)
         if self._is_new or version != self._version:
-            self._saved = [self._copy({name: getattr(state, name) for name in _HOOKS_STATE if hasattr(state, name)}) for state in self.states]
+            self._saved = self._read()
             self._version, self._is_new = version, False
+            self._of_try = self._of_try or self._saved
+        self._of_try = self._of_try or self._read()
+
+    def _read(self) -> list[dict[str, Any]]:
+        return [self._copy({name: getattr(state, name) for name in _HOOKS_STATE if hasattr(state, name)}) for state in self.states]
 
     def go_back(self, version: int) -> None:
         for state, saved in zip(self.states, self._saved if version == self._version else []):

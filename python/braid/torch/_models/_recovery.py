@@ -99,6 +99,8 @@ def _lift_marks_for_optimizers() -> None:
             for unit, (mark, _) in list(recovery._early.items()):
                 if any(mark.parameter is parameter for group in optimizer.param_groups for parameter in group["params"]):
                     recovery._lift(unit)
+            for unit in list(recovery._planted):
+                recovery._lift_planted(unit)
 
     register_optimizer_step_pre_hook(_compat.dynamo.untraced_hook(lift))
 
@@ -134,6 +136,7 @@ class Recovery(Recoverer):
         self._early: dict[Unit, tuple[_Mark, _Mark]] = {}  # while it is held: on a sharded parameter, and on a whole one
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
         self._whole_marks: dict[Unit, _Mark] = {}
+        self._planted: dict[Unit, list[_Mark]] = {}  # spoilt gradients in the place of none, until they are cleared
         self._out_of_line = False
         self._cut_in_forward: list[Unit] = []
         self._forecast = Forecast(sync.job, (parameter for unit in units for parameter in unit.parameters))
@@ -173,6 +176,16 @@ class Recovery(Recoverer):
             self.passes.missed.add(unit)
         for mark in marks:
             mark.remove()
+        self._lift_planted(unit)
+
+    @torch.no_grad()
+    def _lift_planted(self, unit: Unit) -> None:
+        """zero_grad(set_to_none=False) leaves zeros, by which an optimizer would move a weight that no pass uses."""
+        for mark in self._planted.pop(unit, ()):
+            if mark.parameter.grad is mark.grad and not is_clear(mark.parameter):
+                self._planted.setdefault(unit, []).append(mark)
+            else:
+                mark.remove()
 
     def _were_cleared(self, unit: Unit, marks: Sequence[_Mark]) -> bool:
         parameters = (parameter for other in self._units if other.root is unit.root for parameter in other.parameters)
@@ -250,8 +263,14 @@ class Recovery(Recoverer):
     def _void(self, unit: Unit) -> None:
         self._drop(unit)
         for parameter in unit.parameters:
-            if parameter.requires_grad:
+            if parameter.requires_grad and parameter.grad is None:
+                self._planted.setdefault(unit, []).append(self._mark_one(unit, parameter))
+            if any(mark.grad is parameter.grad for mark in self._planted.get(unit, ())):
+                local(parameter.grad).fill_(math.nan)
+            elif parameter.requires_grad:
                 parameter.grad = _new_gradient(parameter, math.nan)
+        _holders.add(self)
+        _lift_marks_for_optimizers()
         spoilt.add(unit.parameters)
 
     def _mark_before_gathering(self, unit: Unit) -> None:

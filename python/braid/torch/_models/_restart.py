@@ -72,7 +72,7 @@ class Restart(Recoverer):
         self._last_pass, self._weights_of_pass, self._has_run_unnamed = NO_PASS, None, False
 
     def _go_back(self) -> None:
-        if self._weights.were_written(self._parameters()) or self._weights.differ():
+        if self._weights.were_written(self._parameters()):
             raise self._sync.give_up(_IN_THE_TRY)
         if change := self._contents.lasting_change():
             raise self._sync.give_up(_LASTING.format(change))

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 import numpy as np
 import torch
 
-from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
 from .._compat.dynamo import untraced_hook
 from .._data._collectives import flatten
@@ -32,23 +31,32 @@ def _checksums(shard: Tensor) -> Tensor | np.int64:
     return word_sums(flat)
 
 
+@untraced_hook
+def _form(shard: Tensor) -> object:
+    """What else gives its bits their meaning. A transposition in place leaves them where they are."""
+    if not shard.numel():
+        return None
+    return shard.shape, shard.dtype, shard.layout == torch.strided and (shard.is_contiguous() or shard.stride())
+
+
 class Weights:
     """Checksums of all the bits of some parameters, since a write through .data leaves no other trace."""
 
     def __init__(self, parameters: Iterable[Tensor] = ()) -> None:
         self._parameters = [parameter for parameter in parameters if not parameter.is_meta]
-        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._parameters if parameter.requires_grad}
-        self._sums = self._read()
+        self._forms, self._sums = self._read()
 
     def were_written(self, parameters: Iterable[Tensor]) -> bool:
-        """Whether these are other parameters, or one that is trained has been written in place."""
+        """Whether these are other parameters, or differ from what they were."""
         now = [parameter for parameter in parameters if not parameter.is_meta]
         is_replaced = not set(map(id, now)).issubset(map(id, self._parameters))
-        return is_replaced or any(own_version_of(p) != self._versions[id(p)] for p in now if id(p) in self._versions)
+        return is_replaced or self.differ()
 
     def differ(self) -> bool:
-        return any(now.tolist() != old.tolist() for now, old in zip(self._read(), self._sums))
+        forms, sums = self._read()
+        return forms != self._forms or any(now.tolist() != old.tolist() for now, old in zip(sums, self._sums))
 
     @torch.no_grad()
-    def _read(self) -> list[Tensor | np.int64]:
-        return [_checksums(local(full_precision(parameter))) for parameter in self._parameters]
+    def _read(self) -> tuple[list[object], list[Tensor | np.int64]]:
+        shards = [local(full_precision(parameter)) for parameter in self._parameters]
+        return list(map(_form, shards)), list(map(_checksums, shards))

@@ -27,6 +27,7 @@ class Stateful(torch.nn.Module):
         self.register_buffer("empty", torch.empty(0))
         self.length, self.history, self.plain, self.array = 1, {"calls": []}, torch.ones(1), np.ones(1)
         self.helper = types.SimpleNamespace(calls=0, total=torch.zeros(1))
+        self.settings = types.SimpleNamespace(kind=None, inner=types.SimpleNamespace(calls=[]))
         self.listed = [torch.nn.BatchNorm1d(1, affine=False)]
         self.scripted = torch.jit.script(torch.nn.BatchNorm1d(1, affine=False)) if change == "runs_other_modules" else None
 
@@ -55,6 +56,9 @@ class Stateful(torch.nn.Module):
         self.length += 1
         self.history["calls"].append(None)
         self.array += 1
+        self.settings.kind = self.settings.kind or self.length
+        self.settings.inner.calls.append(None)
+        self.length += self.settings.kind + len(self.settings.inner.calls) > 4
         return (self.length + len(self.history["calls"]) + self.plain.add_(1).sum() + self.array.sum()) / 10
 
     def runs_other_modules(self):
@@ -136,6 +140,28 @@ def mixture_of_experts():
 
 def test_the_hooks_that_transformers_adds_in_a_first_pass_may_stay(lab, tmp_path):
     results(lab, tmp_path, mixture_of_experts, patience=300)
+
+
+def classifier(kind):
+    from transformers import BertConfig, BertForSequenceClassification
+
+    ends, sizes = [], {"vocab_size": 8, "hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1}
+    for tries in 1, 2:
+        torch.manual_seed(0)
+        module, tokens = BertForSequenceClassification(BertConfig(**sizes, num_attention_heads=2)).eval(), batch(0).argsort()
+        model = wrap(module, kind)
+        for _ in range(tries):
+            braid.torch.iteration(tries)
+            assert module.config.problem_type is None
+            model.zero_grad()
+            model(tokens, labels=tokens[:, 0] % 2).loss.backward()
+        ends.append(shards(weight.grad for weight in model.parameters()))
+    torch.testing.assert_close(*ends)
+
+
+@pytest.mark.parametrize("kind", ["ddp", "hsdp"])
+def test_what_a_first_pass_notes_in_a_configuration_is_put_back(lab, tmp_path, kind):
+    results(lab, tmp_path, classifier, patience=300, kind=kind)
 
 
 def beside_what_is_wrapped(kind):

@@ -1,17 +1,16 @@
 """All that a model's modules hold but their weights, as it was when a try began.
 
 A forward pass may renew a buffer together with a plain attribute that describes it. To put back only one would tear them apart.
-So buffers and attributes all go back, with the contents of their containers, tensors and arrays. What cannot go back is
-compared, so that the retry can be refused: a module's hooks, children and parameters' names, and the attributes of other objects.
+So buffers and attributes all go back, with the contents of their containers, tensors, arrays and objects of plain data.
+What cannot go back is compared, so that the retry can be refused: a module's hooks, children and parameters' names, and the
+attributes of other objects.
 """
 
 from __future__ import annotations
 
+import enum
 import functools
-import itertools
-from collections import deque
 from collections.abc import Callable, Iterable
-from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -22,11 +21,21 @@ from .._compat import modules as _modules
 from .._compat.autograd import own_version_of
 from .._compat.tensors import is_plain
 from .._data._staging import is_freed, local
+from ._objects import (
+    CONTAINERS,
+    SCALARS,
+    PlainData,
+    attributes,
+    in_slots,
+    is_object,
+    items_of,
+    put_back_slots,
+    slots_of,
+    unless_constant,
+)
+from ._snapshots import Weights
 
 Tensor = torch.Tensor
-
-_SCALARS = type(None), int, float, complex, str, bytes
-_MACHINERY = "torch.", "braid.", "logging", "threading"  # the modules of classes whose objects are no state of a model's
 
 
 class Contents:
@@ -37,12 +46,13 @@ class Contents:
         self._undos: list[Callable[[], None]] = []
         self._outlines: dict[torch.nn.Module, object] = {}
         self._objects: list[tuple[object, dict[str, Any]]] = []
-        self._versions: list[tuple[str, Tensor, int]] = []  # of tensors that are not copied
+        self._watched: list[tuple[str, _Watched]] = []
+        self._plain = PlainData()
         todo = [value for module in modules for value in self._save_module(module)]
         seen: set[int] = set()
         while todo:
             value = todo.pop()
-            if not isinstance(value, _SCALARS) and id(value) not in seen:
+            if not isinstance(value, SCALARS) and id(value) not in seen:
                 seen.add(id(value))
                 todo += self._save(value)
 
@@ -52,11 +62,11 @@ class Contents:
             if _modules.outline(module) != outline:
                 return f"the hooks, children or parameters of its {type(module).__name__}"
         for owner, before in self._objects:
-            now = vars(owner)
+            now = attributes(owner)
             for name in before.keys() | now.keys():
                 if not _is_same(before.get(name), now.get(name)):
                     return f"{type(owner).__name__}.{name}"
-        return next((name for name, tensor, version in self._versions if own_version_of(tensor) != version), "")
+        return next((name for name, tensor in self._watched if tensor.has_changed()), "")
 
     @torch.no_grad()
     def put_back(self) -> None:
@@ -69,15 +79,15 @@ class Contents:
     def _save_module(self, module: torch.nn.Module) -> list[Any]:
         """Returns what it holds."""
         self._outlines[module] = _modules.outline(module)
-        self._save_container(vars(module))
+        self._save_attributes(module)
         scripted = _modules.scripted_state(module)
         self._undos += [functools.partial(setattr, module, *pair) for pair in scripted.items()]
-        return [*_modules.own_state(module), *scripted.values()]
+        return [*_modules.own_state(module), *scripted.values(), *in_slots(module).values()]
 
-    def _note_versions(self, owner: object, named: Iterable[tuple[str, Any]]) -> None:
+    def _watch(self, owner: object, named: Iterable[tuple[str, Any]]) -> None:
         for name, value in named:
             if isinstance(value, Tensor) and not (torch.nn.parameter.is_lazy(value) or value.is_inference()):
-                self._versions.append((f"{type(owner).__name__}.{name}", value, own_version_of(value)))
+                self._watched.append((f"{type(owner).__name__}.{name}", _Watched(value)))
 
     def _save(self, value: Any) -> Iterable[Any]:
         """Returns what it holds."""
@@ -89,44 +99,61 @@ class Contents:
                 self._undos.append(functools.partial(np.copyto, value, value.copy()))
         elif isinstance(value, tuple):
             return value
-        elif isinstance(value, (dict, list, set, deque)):
-            items = _unless_constant(list(value.values() if isinstance(value, dict) else value))
+        elif isinstance(value, CONTAINERS):
+            items = unless_constant(list(value.values() if isinstance(value, dict) else value))
             if not any(isinstance(item, torch.nn.Parameter) for item in items):  # FSDP2 swaps those, as in an RNN's list
                 self._save_container(value)
-            return items
+            self._save_attributes(value)  # of a subclass
+            return [*items, *attributes(value).values()]
         elif isinstance(value, torch.nn.Module):  # it may be no child, as in a plain list
             new = [each for each in value.modules() if not (each in self._outlines or isinstance(each, DistributedDataParallel))]
             for module in new:
-                self._note_versions(module, module.named_parameters(recurse=False))
+                self._watch(module, module.named_parameters(recurse=False))
             return [held for module in new for held in self._save_module(module)]
-        elif hasattr(value, "__dict__") and not isinstance(value, (type, ModuleType)):
-            if not type(value).__module__.startswith(_MACHINERY):
-                self._objects.append((value, dict(vars(value))))
-                self._note_versions(value, vars(value).items())
+        elif is_object(value):
+            self._save_object(value)
         return ()
 
+    def _save_object(self, owner: object) -> None:
+        parts = None if isinstance(owner, enum.Enum) else self._plain.new_parts(owner)
+        if parts is None:
+            self._objects.append((owner, before := attributes(owner)))
+            self._watch(owner, before.items())
+        for part in parts or ():
+            if isinstance(part, CONTAINERS):
+                self._save_container(part)
+            self._save_attributes(part)
+
+    def _save_attributes(self, owner: object) -> None:
+        if hasattr(owner, "__dict__"):
+            self._undos.append(functools.partial(_refill_attributes, owner, items_of(vars(owner))))
+        if slots_of(type(owner)):
+            self._undos.append(functools.partial(put_back_slots, owner, in_slots(owner)))
+
     def _save_container(self, container: Any) -> None:
-        self._undos.append(functools.partial(_refill, container, _items(container)))
+        self._undos.append(functools.partial(_refill, container, items_of(container)))
 
 
-def _unless_constant(items: list[Any]) -> list[Any]:
-    """Nothing, if they are scalars or tuples of those. That is found without a loop in Python, since a vocabulary has many."""
-    while (kinds := set(map(type, items))) == {tuple}:
-        items = list(itertools.chain.from_iterable(items))
-    return [] if kinds.issubset((*_SCALARS, bool)) else items
+class _Watched:
+    """A tensor that is not copied. A weight is known by its bits, as a checkpoint's may have been loaded into it."""
 
+    def __init__(self, tensor: Tensor) -> None:
+        self._tensor, self._version = tensor, own_version_of(tensor)
+        self._bits = Weights([tensor]) if isinstance(tensor, torch.nn.Parameter) and _has_memory(local(tensor)) else None
 
-def _items(container: Any) -> list[Any]:
-    return [*container.keys(), *container.values()] if isinstance(container, dict) else list(container)
+    def has_changed(self) -> bool:
+        if self._bits is not None and _has_memory(local(self._tensor)):  # FSDP2 may have freed it
+            return self._bits.differ()
+        return own_version_of(self._tensor) != self._version
 
 
 def _is_same(a: Any, b: Any) -> bool:
-    return a is b or (isinstance(a, _SCALARS) and type(a) is type(b) and a == b)
+    return a is b or (isinstance(a, SCALARS) and type(a) is type(b) and a == b)
 
 
 def _refill(container: Any, items: list[Any]) -> None:
     """Only if it has changed, since it may be of a class that cannot."""
-    now = _items(container)
+    now = items_of(container)
     if len(now) == len(items) and all(map(_is_same, now, items)):
         return
     container.clear()
@@ -137,6 +164,10 @@ def _refill(container: Any, items: list[Any]) -> None:
         container.update(items)
     else:
         container.extend(items)
+
+
+def _refill_attributes(owner: object, items: list[Any]) -> None:
+    _refill(vars(owner), items)  # which may be another dict by now
 
 
 def _has_memory(tensor: Tensor) -> bool:

@@ -6,8 +6,8 @@
 
 **Cause.** `_leaves()` yielded only tensors, real numbers and strings, and the guard compared values without their names.
 
-**Fix.** Those kinds are digested too, a set in no order, and each digest covers its name. Devices are left out, since each rank has its own. So are objects of classes that the script has allowed, whose pickles may differ where they are equal.
+**Fix.** Those kinds but for bytes are digested too, a set in no order, an array without its padding, and each digest covers its name. Devices are left out, since each rank has its own. So are objects of classes that the script has allowed, whose pickles may differ where they are equal.
 
-**Cost.** A part that pickles itself to other bytes after a load is now refused, as the manual said.
+**Tried.** Bytes were digested too at first. That [stopped right programs](equal-states-pickle-differently.md), and was undone: sites whose bytes differ are still not told, and the manual says so.
 
 **Test.** `test_elastic_values.py`.

@@ -13,6 +13,8 @@
 **The other direction.** A parameter that was frozen first and changed later, by training or as an average of weights, was never silent: it raised `DivergedError`. That error and the manual now say why, and what to do.
 It is still not synced. That needs a common copy of every frozen parameter, in float32 and with an outer state, and keys that older checkpoints lack. To refuse every change would stop scripts that change one alike at all sites.
 
-**Cost.** One more number for each weight in a sync, and up to two digests of each that is frozen. A run that resumes between a layer's last outer step and its averaging takes one more outer step of it.
+**Cost.** One more number for each weight in a sync, and up to two digests of each that is frozen.
 
 **Test.** `test_diloco_frozen.py`.
+
+**Since.** The first form of this fix [took the outer step from a layer that is frozen between its steps](toggled-layer-gets-no-outer-step.md), and [did not outlast a resume](resume-moves-a-frozen-layer.md).

@@ -17,6 +17,9 @@ Two more forms were thought through, and not built. To require the very values w
 **Open.** A write to every element still passes for a load if it is random and about as large as the steps that were gone over, or if under ten weights are sampled. With noise of 0.01, 362 of 600 passed. `test_nor_is_one_that_changes_every_weight`, which has one weight, is expected to fail.
 Take a script that sets `w.data.copy_(x)` after each step, and goes back. In one run `x` is the later weights plus noise. In the other it is a coarse checkpoint plus noise, and happens to have the same values. Braid sees the same calls and numbers.
 Nothing comes later that a wait could bring, and a disk would hold only what Braid has seen. To refuse both would stop every rollback of Langevin dynamics whose noise is drawn anew. Braid could still learn from a `load_state_dict()` or a reader that it follows, but their absence shows nothing.
+A write that comes only every few steps passes too, though it is not random. An independent check did Lookahead by hand: after every fifth step it moved the weights half way back to a slow copy.
+It aborted just after such a write, went back four iterations and loaded nothing. Four updates were made twice, with no error; an abort one iteration later was refused.
+The rule foresees the script's write from the last gap between steps alone, which is empty four times in five, and this write is as large as the steps that were gone over. No fix has been tried, and the argument above does not show that there is none.
 Only an iteration's first optimizer is looked at, and only 128 elements.
 
 **Cost.** A script that rolls back over messages needs new names, such as `(restarts, i)`. Each named iteration keeps two such samples on the weights' device: 16 MiB in all, in float32.

@@ -99,3 +99,53 @@ def taking_turns(rank, at):
 def test_a_layer_that_is_frozen_only_between_its_steps_is_trained_as_any_other(sites, at):
     sites.launch(taking_turns, at=at)
     assert sites.result() == alone(26)
+
+
+def run_again(sites, script, **arguments):
+    sites.job += "-again"
+    sites.launch(script, **arguments)
+    return sites.result()
+
+
+def saving(rank, freeze, save_at=None, resumes=False, wrap=torch.nn.Module.cpu, **settings):
+    """``freeze`` says whether the layer is frozen in an iteration, and after it."""
+    learner, path = Learner(wrap(network())).join(**settings), rank.folder / f"{rank.site}-{torch.distributed.get_rank()}.pt"
+    parts = {"diloco": learner.diloco, "optimizer": learner.optimizer, "schedule": learner.schedule}
+    for name, state in torch.load(path, weights_only=False).items() if resumes else ():
+        parts[name].load_state_dict(state)
+    for iteration in learner.diloco.iterations(6 * INNER_STEPS):
+        during, after = freeze(iteration)
+        learner.model[0].requires_grad_(not during)
+        learner.learn(iteration, [learner.diloco.rank])
+        learner.model[0].requires_grad_(not after)
+        if iteration + 1 == save_at:
+            torch.save({name: part.state_dict() for name, part in parts.items()}, path)
+    return first_layer(learner)
+
+
+def never(iteration):
+    return False, False
+
+
+def between_steps(iteration):
+    return False, True
+
+
+def for_good(iteration):
+    return iteration >= INNER_STEPS, iteration >= INNER_STEPS
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_so_it_is_with_a_delay_of_a_whole_round(sites, resumes):
+    settings, ends = {"fragments": 1, "delay": INNER_STEPS, "save_at": 2 * INNER_STEPS}, []
+    for freeze in never, between_steps:
+        end = run_again(sites, saving, freeze=freeze, **settings)
+        ends.append(run_again(sites, saving, freeze=freeze, resumes=True, **settings) if resumes else end)
+    assert ends[0] == ends[1]
+
+
+# The layer's last outer step is applied at 9, and it is averaged at 15. It travels for the two iterations before each.
+@pytest.mark.parametrize("save_at, more", [(9, {}), (11, {}), (14, {}), (15, {"wrap": fsdp, "hosts": (0, 1)}), (21, {})])
+def test_a_frozen_layer_ends_as_if_the_run_had_not_resumed(sites, save_at, more):
+    expected = run_again(sites, saving, freeze=for_good, save_at=save_at, **more)
+    assert run_again(sites, saving, freeze=for_good, resumes=True, **more) == expected

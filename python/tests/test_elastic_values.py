@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import pickle
+
 import numpy as np
 import pytest
 import torch
@@ -12,8 +14,6 @@ from braid.torch.elastic._packed import Packed, unpack
 from braid.torch.elastic._state import _digests
 
 PAIRS = {
-    "bytes": (b"one", b"two"),
-    "bytearray": (bytearray(b"one"), bytearray(b"two")),
     "set": ({"a", "b", (1, 2)}, {"a", "b", (1, 3)}),
     "complex": (1j, 2j),
     "dtype": (torch.float16, torch.bfloat16),
@@ -36,7 +36,7 @@ def test_the_order_of_a_set_or_of_an_arrays_memory_does_not_count():
 
 
 def test_values_arrive_as_they_were_and_what_the_script_has_allowed_stays_so():
-    values = [*PAIRS.values(), b"", set(), np.empty(0), {np.int64(3): np.bool_(True)}, np.random.RandomState(0).get_state()]
+    values = [*PAIRS.values(), b"", b"one", bytearray(b"one"), set(), np.empty(0), {np.int64(3): np.bool_(True)}, np.random.RandomState(0).get_state()]
     with torch.serialization.safe_globals([np.ndarray]):
         allowed = set(torch.serialization.get_safe_globals())
         arrived, _ = unpack(Packed(values, {}).whole())
@@ -50,17 +50,17 @@ def drifting(rank, kind):
     Trainer().join(3, held=held).train(2, lambda attempt: held.load_state_dict(PAIRS[kind][rank.site == "north"]))
 
 
-@pytest.mark.parametrize("kind", ["bytes", "set"])
+@pytest.mark.parametrize("kind", ["NumPy array", "set"])
 def test_sites_whose_values_differ_are_told(sites, kind):
     sites.launch(drifting, kind=kind)
     assert failed(sites.ends(), "DivergedError", "held at north")
 
 
 def loading_badly(rank):
-    Trainer().join(3, held=Forgetful(PAIRS["bytes"][rank.site == "north"])).train(2)
+    Trainer().join(3, held=Forgetful(PAIRS["set"][rank.site == "north"])).train(2)
 
 
-def test_a_site_that_does_not_load_its_bytes_stops(sites):
+def test_a_site_that_does_not_load_its_set_stops(sites):
     sites.launch(loading_badly)
     assert failed(sites.ends("north"), "BraidError", "held is not what east saved")
 
@@ -80,3 +80,34 @@ def with_a_rate_from_numpy(rank):
 def test_a_site_returns_though_numpy_has_worked_out_the_rate(sites):
     relaunch_north(sites, with_a_rate_from_numpy)
     assert sites.result("north")[0] == [0.01 * np.cos(1)] and sites.result()
+
+
+def test_nor_does_the_padding_of_an_array():
+    one, other = (np.frombuffer(bytes([1, pad, 2, 2]), np.dtype("u1,u2", align=True)) for pad in (0, 1))
+    assert _digests({"array": one}) == _digests({"array": other}) != _digests({"array": np.zeros_like(one)})
+
+
+class Pickled(Held):
+    def state_dict(self):
+        return pickle.dumps(self.value)
+
+    def load_state_dict(self, value):
+        self.value = pickle.loads(value)
+
+
+def with_a_pickled_part(rank, start):
+    """A pickle names a tensor's memory by its address, and tells a string that is shared from one that is equal."""
+    trainer, part = Trainer(), Pickled({"count": start, "seen": {}})
+    for attempt in trainer.join(3, part=part).elastic.attempts(5):
+        if rank.site == "north" and attempt.iteration == 2:
+            rank.stop_once("there")
+        if trainer.take(attempt):
+            part.value["count"] += 1
+            part.value["seen"]["web"], part.value["last"] = attempt.iteration, "web"
+    return int(part.value["count"]), trainer.weights()
+
+
+@pytest.mark.parametrize("start", [0, torch.tensor(0)], ids=["strings", "tensor"])
+def test_a_site_returns_though_equal_states_pickle_differently(sites, start):
+    relaunch_north(sites, with_a_pickled_part, start=start)
+    assert sites.result()[0] == 5

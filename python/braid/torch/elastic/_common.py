@@ -20,14 +20,13 @@ from .._models._guard import digest
 from .._models._spoilt import local
 from .._models.fsdp import teams_of
 from ._fixed import Fixed
+from ._frozen import LEAVE, STEP, Freezes
 from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
 
 _PART = 8 << 20  # elements in one collective, which bounds what its work inside a site takes of the GPU
-# What a sync does with a weight: the most that it needs at any rank of any member.
-_LEAVE, _AVERAGE, _STEP = range(3)
 
 
 def _reshard(model: torch.nn.Module) -> None:
@@ -81,6 +80,7 @@ class Common:
         early_end: The last round's number and the furthest member's iteration, once all have left their loops and asked for it.
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
+        freezes: Which of the weights the script has frozen since.
         unsaved: The model's buffers that no state_dict() has.
         was_replaced: A state that differs from it has been loaded.
     """
@@ -104,7 +104,7 @@ class Common:
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
         self.fixed, self.unsaved = Fixed(model), Unsaved([model])
         self.early_end: tuple[int, int] | None = None
-        self._as_synced: dict[str, int] = {}  # the digests of the site's own weights that were frozen at their last sync
+        self.freezes = Freezes(self._trained, self.weights)
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -123,6 +123,7 @@ class Common:
         copy_all(self.weights | self.buffers, self.own())
 
     def reset_model(self) -> None:
+        self.freezes.sent = {}
         copy_all(self.own(), self.weights | self.buffers)
 
     def _forget_forward(self) -> None:
@@ -151,19 +152,6 @@ class Common:
         self.iteration, self.unstepped = state["iteration"], set(state["unstepped"].splitlines())
         self.early_end = state.get("early_end")
 
-    def need_of(self, name: str) -> int:
-        """The outer optimizer would go on moving a frozen weight. But a script may freeze one only between its steps."""
-        parameter = self._trained[name]
-        if parameter.requires_grad:
-            return _STEP
-        if torch.equal(local(parameter), local(self.weights[name]).to(parameter.dtype)):
-            return _LEAVE
-        return _AVERAGE if self._as_synced.get(name) == digest(parameter) else _STEP
-
-    def note_sync(self, name: str) -> None:
-        if not self._trained[name].requires_grad:
-            self._as_synced[name] = digest(self._trained[name])
-
     def is_unsynced(self, leaf: str) -> bool:
         """Whether that part of the job's state is a parameter of which there is no copy."""
         return leaf.removeprefix("common.tensors.") in self._frozen
@@ -187,17 +175,18 @@ class Exchange:
     @torch.no_grad()
     def __init__(self, common: Common, work: Mapping[int, float]) -> None:
         common.fixed.check()
-        own = common.own()
+        own, common.freezes.sent = common.own(), {}
         self._common, self._work = common, list(work.values())
         self._fragments = [common.fragments[number] for number in work]
         self._sent = {name: local(own[name]).clone() for names in self._fragments for name in names}
         self._lengths = [sum(self._sent[name].numel() for name in names) for names in self._fragments]
         self._buffers = [own[name].clone() for name in common.buffers]
         self._needs = [
-            common.need_of(name) if done or common.iteration == 0 else _LEAVE
+            common.freezes.need_of(name) if done or common.iteration == 0 else LEAVE
             for names, done in zip(self._fragments, self._work)
             for name in names
         ]
+        common.freezes.sent = self._sent
 
     @torch.no_grad()
     def collectives(self) -> Iterator[Collective]:
@@ -232,10 +221,10 @@ class Exchange:
         for names, part, share in zip(self._fragments, self._moves.split(self._lengths), shares):
             if share or common.iteration == 0:  # with a delay of a whole round, the first outer step is always of no move
                 moves.update(zip(names, part.div_(share or 1).split([self._sent[name].numel() for name in names])))
-        frozen = {name for name in moves if needs[name] != _STEP}
+        frozen = {name for name in moves if needs[name] != STEP}
         for name in moves.keys() & {*just_synced, *frozen}:
             move = moves.pop(name).view(self._sent[name].shape)
-            if needs[name] != _LEAVE:
+            if needs[name] != LEAVE:
                 local(common.weights[name]).sub_(move)
         if moves:
             common.before_step(outer, make, moves)
@@ -246,9 +235,10 @@ class Exchange:
             outer.zero_grad()
         copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
         for name, sent in self._sent.items():
-            weight, mine = local(common.weights[name]), local(own[name])
+            weight, mine, is_still = local(common.weights[name]), local(own[name]), common.freezes.is_still(name)
             if name in frozen:  # but perhaps trained again while it travelled
                 mine.copy_(weight.add(mine.to(weight.dtype) - sent, alpha=keep * has_trained))
             else:
                 mine.copy_(weight.lerp(mine.to(weight.dtype), keep * has_trained))
-            common.note_sync(name)
+            common.freezes.note_sync(name, is_still)
+        common.freezes.sent = {}

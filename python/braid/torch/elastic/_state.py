@@ -142,7 +142,10 @@ def _name_of(mesh: Any) -> str:
 
 
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Tensors, and values whose repr() is the same wherever they are equal. A device is each rank's own."""
+    """Tensors, and values whose repr() is the same wherever they are equal. A device is each rank's own.
+
+    Bytes are left out, since equal states may pickle differently.
+    """
     if isinstance(value, (Mapping, list, tuple)):
         for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
             yield from _leaves(f"{name}.{key}", item)
@@ -150,10 +153,9 @@ def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield name, value
     elif isinstance(value, (set, frozenset)):  # whose order differs between processes
         yield name, sorted(digest(_digests({"": item})) for item in value)
-    elif isinstance(value, (bytes, bytearray)):
-        yield name, hashlib.sha256(value).digest()
     elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        yield name, (value.dtype.str, value.shape, hashlib.sha256(value.tobytes()).digest())
+        data = repr(value.tolist()).encode() if value.dtype.char in "gGV" else value.tobytes()  # those have padding
+        yield name, (value.dtype.str, value.shape, hashlib.sha256(data).digest())
 
 
 def _named(dicts: Mapping[str, Any]) -> list[tuple[str, Any]]:

@@ -37,6 +37,7 @@ _DELAY = 5  # iterations
 _STEPS = "\n\nschedulers' steps: "
 _SINCE = "\n\ntrained since: "
 _JUMPED = "\n\njumped"
+_FROZEN = "\n\nfrozen weights: "
 
 
 class DiLoCo:
@@ -151,18 +152,22 @@ class DiLoCo:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
         if self._progress.others.needs_proof():
             shared["unstepped"] += _JUMPED
+        if letters := self._common.freezes.save():
+            shared["unstepped"] += _FROZEN + letters
         return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
         if self._run:
             raise BraidError("load DiLoCo's state before iterations(): to go back to a checkpoint, launch every site again")
-        unstepped, jumped, _ = state["common"]["unstepped"].partition(_JUMPED)
+        unstepped, _, letters = state["common"]["unstepped"].partition(_FROZEN)
+        unstepped, jumped, _ = unstepped.partition(_JUMPED)
         unstepped, _, since = unstepped.partition(_SINCE)
         unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
         self._outer.load_state_dict(state["outer"])
         copy_all(self._common.own(), state["model"])
+        self._common.freezes.load(letters)
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
         self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
         count = int(steps) if steps and self._progress.has_trained else None
@@ -183,6 +188,7 @@ class DiLoCo:
         """Python may close it at any time after a loop is left, or never, so that changes nothing."""
         try:
             for iteration in run:  # noqa: UP028 (yield from would close the run)
+                self._common.freezes.loaded = None
                 yield iteration
         except GeneratorExit:
             if not self._progress.has_stopped:

@@ -1,0 +1,64 @@
+"""The weights that a script freezes amid a run of DiLoCo. The outer optimizer would go on moving them."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+
+import torch
+
+from .._models._guard import digest
+from .._models._spoilt import local
+
+Tensor = torch.Tensor
+
+# What a sync does with a weight: the most that it needs at any rank of any member.
+LEAVE, AVERAGE, STEP = range(3)
+
+
+class Freezes:
+    """A script may freeze a weight only between its steps. So one rests only if it has not changed since it was last sent.
+
+    A checkpoint holds all that this knows, since a resumed run may sync before the script can freeze anything.
+
+    Attributes:
+        sent: The site's own weights that are travelling, as they were sent.
+        loaded: The names of those that the checkpoint calls still, until the script has had an iteration.
+    """
+
+    def __init__(self, own: Mapping[str, Tensor], common: Mapping[str, Tensor]) -> None:
+        self._own, self._common = own, common
+        self.sent: Mapping[str, Tensor] = {}
+        self.loaded: set[str] | None = None
+        self._as_synced: dict[str, int] = {}  # the digests of those that were still at their last sync
+
+    def is_still(self, name: str) -> bool:
+        """Whether it is frozen, and has not been trained while it travels."""
+        is_frozen = not self._own[name].requires_grad if self.loaded is None else name in self.loaded
+        return is_frozen and (name not in self.sent or torch.equal(local(self._own[name]), self.sent[name]))
+
+    def need_of(self, name: str) -> int:
+        if not self.is_still(name):
+            return STEP
+        own = self._own[name]
+        if torch.equal(local(own), local(self._common[name]).to(own.dtype)):
+            return LEAVE
+        return AVERAGE if self._as_synced.get(name) == digest(own) else STEP
+
+    def note_sync(self, name: str, was_still: bool) -> None:
+        self._as_synced.pop(name, None)
+        if was_still:
+            self._as_synced[name] = digest(self._own[name])
+
+    @torch.no_grad()
+    def save(self) -> str:
+        """A letter for each weight, or none if none is frozen. A distributed checkpoint keeps one rank's, so it has no digests."""
+        if self.loaded is None and all(weight.requires_grad for weight in self._own.values()):
+            return ""
+        return "".join("a" if self.need_of(name) == AVERAGE else "s" if self.is_still(name) else "-" for name in sorted(self._own))
+
+    @torch.no_grad()
+    def load(self, letters: str) -> None:
+        """After the site's own weights."""
+        saved = dict(zip(sorted(self._own), letters))
+        self.loaded = {name for name, letter in saved.items() if letter != "-"} if saved else None
+        self._as_synced = {name: digest(self._own[name]) for name, letter in saved.items() if letter == "a"}

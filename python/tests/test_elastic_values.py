@@ -36,7 +36,8 @@ def test_the_order_of_a_set_or_of_an_arrays_memory_does_not_count():
 
 
 def test_values_arrive_as_they_were_and_what_the_script_has_allowed_stays_so():
-    values = [*PAIRS.values(), b"", b"one", bytearray(b"one"), set(), np.empty(0), {np.int64(3): np.bool_(True)}, np.random.RandomState(0).get_state()]
+    values = [*PAIRS.values(), b"", set(), np.empty(0), {np.int64(3): np.bool_(True)}, np.random.RandomState(0).get_state()]
+    values += [b"one", bytearray(b"one")]
     with torch.serialization.safe_globals([np.ndarray]):
         allowed = set(torch.serialization.get_safe_globals())
         arrived, _ = unpack(Packed(values, {}).whole())

@@ -51,10 +51,11 @@ class Freezes:
 
     @torch.no_grad()
     def save(self) -> str:
-        """A letter for each weight, or none if none is frozen. A distributed checkpoint keeps one rank's, so it has no digests."""
+        """A letter for each weight, if any is frozen. Digests would not do: a distributed checkpoint keeps one rank's."""
         if self.loaded is None and all(weight.requires_grad for weight in self._own.values()):
             return ""
-        return "".join("a" if self.need_of(name) == AVERAGE else "s" if self.is_still(name) else "-" for name in sorted(self._own))
+        names = sorted(self._own)
+        return "".join("a" if self.need_of(name) == AVERAGE else "s" if self.is_still(name) else "-" for name in names)
 
     @torch.no_grad()
     def load(self, letters: str) -> None:

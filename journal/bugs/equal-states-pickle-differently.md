@@ -8,7 +8,9 @@
 
 **Fix.** Bytes are not compared, as they were not before. They are still checked in transit. Sets, keys and NumPy's values were gone through for the same mistake: an array's padding was hashed, and no longer is.
 
-**Turned down.** To pass over only pickles that hold a tensor would miss the strings. To unpickle and compare would run any code, and would still trip on the cursor's counter: only the part knows which of its bytes matter.
+**Tried.** A first repair passed over only the pickles that hold a tensor, and so missed the strings and the cursor.
+
+**Turned down.** To unpickle and compare would run any code, and would still trip on the cursor's counter: only the part knows which of its bytes matter.
 
 **Cost.** Sites whose bytes really differ are not told, nor is one whose `load_state_dict()` ignores them. The manual says so, and to give a dict instead.
 

@@ -9,6 +9,8 @@
 **Fix.** A checkpoint has a letter for each weight: not [still](toggled-layer-gets-no-outer-step.md), still, or still and due only to be averaged. The letters stand in for `requires_grad` until the first iteration, and the digests are taken anew from the loaded weights.
 They are at the end of `unstepped`, so there is no new key, and older checkpoints load. A site that returns needs none: it has no say in a sync until it has trained.
 
+**Tried.** A first repair saved only the names of the frozen weights. That kept a layer at rest, but did not record that one was due to be averaged, or had been trained while it travelled.
+
 **Turned down.** To leave alone any weight that equals the common copy needs no memory, but takes the momentum from an unused layer that is not frozen, and misses a resume before the layer has come to rest.
 To freeze the layer on loading would leave it so in a script that never thaws it.
 

@@ -149,3 +149,40 @@ def test_so_it_is_with_a_delay_of_a_whole_round(sites, resumes):
 def test_a_frozen_layer_ends_as_if_the_run_had_not_resumed(sites, save_at, more):
     expected = run_again(sites, saving, freeze=for_good, save_at=save_at, **more)
     assert run_again(sites, saving, freeze=for_good, resumes=True, **more) == expected
+
+
+def toggling(rank, freezes):
+    learner = Learner(network()).join(fragments=1, delay=INNER_STEPS)
+    for iteration in learner.diloco.iterations(5 * INNER_STEPS):
+        learner.model[0].requires_grad_(True)
+        learner.learn(iteration, [learner.diloco.rank])
+        learner.model[0].requires_grad_(not freezes)
+    return learner.weights()
+
+
+def test_so_it_is_if_all_training_is_beside_a_sync(sites):
+    sites.launch(toggling, freezes=False)
+    expected = sites.result()
+    sites.job += "-again"
+    sites.launch(toggling, freezes=True)
+    assert sites.result() == pytest.approx(expected, abs=1e-5)
+
+
+def resuming(rank):
+    learner, path = Learner(network()).join(), rank.folder / f"{rank.site}.pt"
+    if path.exists():
+        learner.diloco.load_state_dict(torch.load(path))
+    for iteration in learner.diloco.iterations(7 * INNER_STEPS):
+        learner.model[0].requires_grad_(iteration < INNER_STEPS)
+        learner.learn(iteration, [learner.diloco.rank])
+        if iteration == 4 * INNER_STEPS + INTERVAL - 1:  # while the layer travels
+            torch.save(learner.diloco.state_dict(), path)
+    return first_layer(learner)
+
+
+def test_a_frozen_layer_stays_at_rest_when_the_run_resumes(sites):
+    sites.launch(resuming)
+    expected = sites.result()
+    sites.job += "-again"
+    sites.launch(resuming)
+    assert sites.result() == expected

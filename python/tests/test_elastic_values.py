@@ -112,3 +112,9 @@ def with_a_pickled_part(rank, start):
 def test_a_site_returns_though_equal_states_pickle_differently(sites, start):
     relaunch_north(sites, with_a_pickled_part, start=start)
     assert sites.result()[0] == 5
+
+
+def test_a_pickled_tensor_is_not_compared_by_its_address():
+    tensors = torch.ones(2), torch.ones(2)
+    one, other = (_digests({"part": pickle.dumps(tensor)}) for tensor in tensors)
+    assert one == other

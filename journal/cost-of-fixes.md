@@ -32,4 +32,12 @@ Once questions and answers were signed too:
 | `chatter.json` | 0.28, 0.29, 0.29 | 0.29, 0.29, 0.29 |
 | a pass of DDP in `real_model.py` | 3.84, 3.85, 3.84 | 3.94, 3.86, 3.93 |
 
+Once a commit needed notes at two relays. The emulator fell behind in the run that took 0.38 s.
+
+| | ba4460d8 | c03e6bc4 |
+| --- | --- | --- |
+| `larkspur.json` | 2.39, 2.39, 2.41 | 2.40, 2.39, 2.41 |
+| `chatter.json` | 0.28, 0.29, 0.28 | 0.28, 0.29, 0.30 |
+| `chatter.json` with `--relays 1` | 0.30, 0.29, 0.29 | 0.34, 0.38, 0.34 |
+
 Each bug's own file has what it costs in waits, memory and round trips.

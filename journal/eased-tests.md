@@ -240,7 +240,7 @@ An independent reader went through the changed tests, proofs and promises at 0bb
 | A host that never reached the last commit keeps no state (`e53a4595`) | Another reader found the old judge wrong, and asked that a host which voted for that commit still count. It does |
 | `5af15cdc`, `6e7d207c`, `39952f78`, `16fc94c2`, `18f5b0d0` | As strict, or stricter |
 
-Two proofs failed, on a denied note in a job of several sites, and on DiLoCo's returning sites. Both are now [open bugs](untested.md).
+Two proofs failed, on a denied note in a job of several sites, and on DiLoCo's returning sites. The first [has been fixed](bugs/relay-denies-its-note.md), and the second is [open](bugs/returning-sites-have-no-count.md).
 
 ## When a commit came to need two notes
 
@@ -253,3 +253,12 @@ A reader who had not written [the change](bugs/relay-denies-its-note.md) went th
 | A small step takes five delays with one relay a site (`4bbfbcd6`) | Looser by just the recorded round trip. The old limit now holds for two relays a site, which had no test |
 
 The forging test passes even if `views.genuine` believes every answer, before the change as after it. We infer that warrants turn the forgeries away first, so that it no longer shows the loss of the run's secret alone.
+
+## A forwarder's drop, and two heirs
+
+A reader who had written neither change went through these.
+
+| Change | Verdict |
+| --- | --- |
+| A writer that never reads makes some forwarder exit with an error (`a44de194`) | Stricter. It had demanded a clean exit though a closed upload was dropped |
+| The test of two heirs loses its mark, and a variant gets one (`cccf892e`) | As strict. The old test is unchanged and must now pass. The new one asks the same of another order of events |

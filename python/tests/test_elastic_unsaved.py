@@ -2,12 +2,18 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import types
+
+import numpy as np
 import pytest
 import torch
 from conftest import SITES
 from sites import Trainer, ddp, fsdp, network, sites  # noqa: F401
 from test_diloco import Learner
 from test_elastic_buffers import Lazy
+
+from braid.torch.elastic._packed import Packed, unpack
+from braid.torch.elastic._unsaved import Unsaved
 
 
 def drawn(site):
@@ -18,23 +24,33 @@ def stopping(rank, at_all=True):
     return lambda attempt: at_all and rank.site == "north" and attempt.iteration == 3 and rank.stop_once("stop")
 
 
-class Features(torch.nn.Module):
-    """Random values, a count of its passes, and a cache whose size is its site's own."""
+class Cache(torch.nn.Module):
+    """Its size is its site's own."""
 
     def __init__(self, site):
         super().__init__()
         self.needed, self.cached = 2 + SITES.index(site), 1
-        self.register_buffer("random", drawn(site), persistent=False)
-        self.register_buffer("passes", torch.zeros(()), persistent=False)
         self.register_buffer("cache", torch.ones(1), persistent=False)
-        self.first_passes = self.passes
 
     def forward(self, x):
         if self.cached < self.needed:
             self.cache, self.cached = torch.ones(self.needed), self.needed
         assert len(self.cache) == self.cached
+        return x
+
+
+class Features(torch.nn.Module):
+    """Random values, a count of its passes, and a cache."""
+
+    def __init__(self, site):
+        super().__init__()
+        self.register_buffer("random", drawn(site), persistent=False)
+        self.register_buffer("passes", torch.zeros(()), persistent=False)
+        self.first_passes, self.cache = self.passes, Cache(site)
+
+    def forward(self, x):
         self.passes = self.passes + 1
-        return x + self.random
+        return self.cache(x) + self.random
 
 
 def with_features(rank, wrap, diloco=False):
@@ -81,3 +97,91 @@ def test_a_buffer_may_be_none_until_the_first_pass(sites, wrap):
 def test_what_passes_write_to_an_unsaved_buffer_ends_the_same(sites):
     sites.launch(with_a_late_buffer, wrap=ddp, persistent=False)
     assert sites.result()
+
+
+def holding(attributes=None, **buffers):
+    module = torch.nn.Module()
+    vars(module).update(attributes or {})
+    for name, buffer in buffers.items():
+        module.register_buffer(name, buffer, persistent=False)
+    return module
+
+
+def hand_over(peer, own):
+    index, tensors = Unsaved([peer]).save()
+    Unsaved([own]).load(*unpack(Packed(index, dict(enumerate(tensors))).whole()))
+    return own
+
+
+def in_a_cycle(number):
+    cycle = [number]
+    cycle.append(cycle)
+    return cycle
+
+
+KEYS = [int, str, torch.tensor, np.array, in_a_cycle, lambda n: {"n": (n,)}, lambda n: {n}, lambda n: types.SimpleNamespace(n=n)]
+
+
+@pytest.mark.parametrize("key", KEYS)
+@pytest.mark.parametrize(("length", "expected"), [(16, 0), (64, 1)])
+def test_a_module_takes_its_peers_buffers_only_if_their_attributes_are_equal(key, length, expected):
+    peer = holding({"key": key(64), "random_name": {object(): object()}, "device": torch.device("cpu", 0)}, table=torch.ones(3))
+    own = holding({"key": key(length), "other": {object(): object()}, "device": torch.device("cpu", 1)}, table=torch.zeros(3))
+    assert hand_over(peer, own.eval()).table.tolist() == [expected] * 3
+
+
+@pytest.mark.parametrize("table", [None, torch.ones(1), torch.ones(8, dtype=torch.float64)])
+def test_a_module_takes_all_of_its_peers_buffers_or_none(table):
+    own = hand_over(holding(length=torch.tensor(8), table=torch.ones(8)), holding(length=torch.tensor(0), table=table))
+    assert own.length == 0 and own.table is table
+
+
+def test_a_shared_buffer_stays_if_any_of_its_modules_keeps_it():
+    def layers(value):
+        a, b, c = (torch.tensor(value) for _ in range(3))
+        return torch.nn.Sequential(holding(b=b), holding(a=a, b=b), holding({"key": value}, a=a), holding(c=c))
+
+    assert [int(buffer) for buffer in hand_over(layers(1), layers(0)).buffers()] == [0, 0, 1]
+
+
+class Subclass(torch.Tensor):
+    pass
+
+
+ODD = {
+    "sparse": lambda: torch.sparse_coo_tensor([[0], [0]], [1.0], (10**9, 10**9), check_invariants=True),
+    "expanded": lambda: torch.ones(1).expand(10**9, 10**9),
+    "subclass": lambda: torch.ones(3).as_subclass(Subclass),
+    "mkldnn": lambda: torch.ones(3, 3).to_mkldnn(),
+    "meta": lambda: torch.ones(3, device="meta"),
+    "lazy": torch.nn.parameter.UninitializedBuffer,
+}
+
+
+@pytest.mark.parametrize("kind", ODD)
+def test_a_tensor_that_cannot_travel_is_left_alone(kind):
+    if kind == "mkldnn" and not torch.backends.mkldnn.is_available():
+        pytest.skip("this PyTorch has no MKL-DNN")
+
+    def layers(value, odd):
+        as_buffer, as_attribute = holding(odd=odd, number=torch.tensor(value)), holding({"odd": odd}, number=torch.tensor(value))
+        return torch.nn.Sequential(as_buffer, as_attribute)
+
+    own = hand_over(layers(1, ODD[kind]()), layers(0, odd := ODD[kind]()))
+    assert own[0].odd is odd and [int(layer.number) for layer in own] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unsaved-buffers-stay")
+@pytest.mark.parametrize(("seed", "mean"), [(0, None), (1, torch.zeros(3))])
+def test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache(seed, mean):
+    own = hand_over(holding({"seed": 0}, mean=torch.ones(3)), holding({"seed": seed}, mean=mean))
+    assert own.mean is not None and own.mean.tolist() == [1] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unsaved-buffers-stay")
+def test_a_cache_stays_with_a_key_that_another_module_holds():
+    def layers(key):
+        return torch.nn.Sequential(holding({"key": key}), holding(cache=torch.tensor(key)))
+
+    own = hand_over(layers(1), layers(0))
+    assert own[1].cache == own[0].key

@@ -44,7 +44,7 @@ type claim struct {
 	seated      uint64 // the round of its last seat; zero if it has had none
 	established bool   // it has a seat, among members that are enough to decide
 	age         uint64 // of its founding, in milliseconds
-	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
+	succeeds    uint64 // the seat of its site whose delegate it has called in vain or found dismissed, if any
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.

@@ -124,7 +124,9 @@ func (e *Elastic) callRivals() {
 	p.claim.succeeds = 0
 	seat, ok := e.record.seatOf(e.cfg.Self.Site)
 	if ok && p.place < len(seat.Hosts) && !slices.Contains(seat.Hosts, e.cfg.Self) && e.failure == healthy && !p.leaving {
-		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(c.heard) >= askTime {
+		c := p.meetRival(seat.Hosts[p.place])
+		// One that has been dismissed goes on answering, and other sites take its word at once: see noteEnded.
+		if dismissed := c.last != nil && c.last.failure == replaced; dismissed || p.presence.lasted(c.heard) >= askTime {
 			p.claim.succeeds = seat.id
 		}
 	}

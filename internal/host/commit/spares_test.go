@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -24,7 +23,6 @@ func (c *club) replaceFirst(site mesh.Site) *Elastic {
 
 // The sole member's other host has voted, and has the only copy of its part. So the run must be fenced before the job is revived.
 func TestASpareRevivesTheJobThoughTheHostThatItReplacesWakes(t *testing.T) {
-	known.Issue(t, "spare-stops-after-its-host-wakes", "founded twice")
 	for _, asleep := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second, time.Minute} {
 		t.Run(fmt.Sprint(asleep), func(t *testing.T) {
 			c := newClub(t, 2)

@@ -309,7 +309,10 @@ func (e *Endpoint) await(ctx context.Context, changed *broadcast, try func(now t
 }
 
 // broadcast wakes all who wait for something. The endpoint's lock guards it.
-type broadcast struct{ wake chan struct{} }
+type broadcast struct {
+	wake chan struct{}
+	sent uint64
+}
 
 func (b *broadcast) next() <-chan struct{} {
 	if b.wake == nil {
@@ -319,6 +322,7 @@ func (b *broadcast) next() <-chan struct{} {
 }
 
 func (b *broadcast) send() {
+	b.sent++
 	if b.wake != nil {
 		close(b.wake)
 		b.wake = nil

@@ -320,13 +320,19 @@ func (e *Endpoint) weigh(roster [][]mesh.Host, listed map[string]int) ([]int, er
 	return weights, nil
 }
 
+// echoTime is how soon a try that has itself changed the job is made again. At once, one that keeps failing would spin.
+const echoTime = 100 * time.Millisecond
+
 // await waits until try returns true, or the job is closed or has failed.
 func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
 	var failure error
 	err := j.endpoint.await(ctx, &j.changed, func(now time.Time) bool {
-		if j.closed {
+		if sent := j.changed.sent; j.closed {
 			failure = net.ErrClosed
 		} else if !try(now) {
+			if j.changed.sent != sent { // this caller was not yet listening
+				time.AfterFunc(echoTime, func() { j.endpoint.driver.Do(func(time.Time) { j.changed.send() }) })
+			}
 			failure = j.core.Ledger().Err()
 			if failure != nil {
 				failure = cmp.Or(j.checkFoundersLocked(), failure)

@@ -30,6 +30,7 @@ type stage struct {
 	bad      []panel.Address // these relays restart with empty disks
 	revision uint32          // of the cluster file
 	old      bool            // or with old ones
+	reserves bool            // pupils that are left out share their states before they catch up
 
 	mu        sync.Mutex
 	actors    []*actor // every process so far; a host's traffic goes to the last that is plugged in
@@ -336,6 +337,9 @@ func (p *pupil) step(input int64, padding int) error {
 		number++
 	}
 	if job.Behind() {
+		if p.stage.reserves && g.StateWanted() {
+			g.ShareStateAfter(job.Commits(), append(make([]byte, padding), p.sums...))
+		}
 		states, err := job.CatchUp(ctx)
 		if err == nil {
 			p.note(func() { p.sums = string(states[number][padding:]) })

@@ -115,3 +115,45 @@ func TestAReaderStaysOnlyForAWriterThatMayBeWaiting(t *testing.T) {
 		})
 	}
 }
+
+// Its relay restarts before it has told of the writer's end. One that lives is back within some seconds, and is then waited for.
+func TestAReaderDoesNotStayForAWriterThatItsRelaysNoLongerList(t *testing.T) {
+	listsFrom := func(back time.Duration) func(*mesh.Row, time.Duration) {
+		return func(row *mesh.Row, at time.Duration) {
+			if at >= back {
+				row.Hosts.Add(0)
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		write func(row *mesh.Row, at time.Duration)
+		stays time.Duration
+	}{
+		"it is not listed":    {listsFrom(time.Hour), 15 * time.Second},
+		"it is listed again":  {listsFrom(10 * time.Second), time.Minute},
+		"its site is unheard": {func(row *mesh.Row, _ time.Duration) { row.Age = mesh.RowLife }, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			perform(t, 2, 1, func(s *stage) {
+				writer, reader, near, far := s.openStream()
+				near.Close()
+				io.ReadAll(far)
+				writer.kill()
+				began := time.Now()
+				go func() {
+					for ; reader.closed.Err() == nil; time.Sleep(100 * time.Millisecond) {
+						reader.driver.Do(func(now time.Time) {
+							row := &reader.core.Access.Table[0]
+							row.Age, row.Relays, reader.core.Access.TableAt = 0, []uint8{0}, now
+							test.write(row, now.Sub(began))
+						})
+					}
+				}()
+				err := reader.Shutdown(s.Context(), time.Minute)
+				if took := time.Since(began); err != nil || (took-test.stays).Abs() > time.Second {
+					s.Errorf("Shutdown took %v, and says %v", took, err)
+				}
+			})
+		})
+	}
+}

@@ -35,6 +35,15 @@ func (t *Transport) Vacant(now time.Time, h mesh.Host) bool {
 		slices.ContainsFunc(row.Ended, func(e mesh.Ended) bool { return e.Host == h.ID })
 }
 
+// Unlisted reports whether a host's site is heard, and none of its relays has that host.
+func (t *Transport) Unlisted(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(t.Access.Table) {
+		return false
+	}
+	row := &t.Access.Table[h.Site]
+	return row.Age < mesh.RowLife-now.Sub(t.Access.TableAt) && len(row.Relays) > 0 && !row.Hosts.Has(h.ID)
+}
+
 // Away reports whether a host is out of touch, and has not been seen to end.
 func (t *Transport) Away(now time.Time, h mesh.Host) bool {
 	return (!t.lists(h) || !t.Reaches(h.Site)) && !t.Vacant(now, h)

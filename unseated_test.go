@@ -1,0 +1,37 @@
+package braid
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
+	known.Issue(t, "site-restarts-as-it-is-seated", "job is lost")
+	for after := 40 * time.Millisecond; after <= 100*time.Millisecond; after += 20 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			perform(t, 2, 2, func(s *stage) {
+				s.far, s.reserves = mesh.SetOf(1), true
+				cfg := JobConfig{Name: "run", MinSites: 2, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+				a0, a1, b0, b1 := s.train(0, 0, cfg), s.train(0, 1, cfg), s.train(1, 0, cfg), s.train(1, 1, cfg)
+				s.goOn(a0, b0)
+				b1.kill()
+				b1 = s.train(1, 1, cfg)
+				s.until("b has caught up", func() bool { return len(b1.past()) > 0 }, b1)
+				time.Sleep(after)
+				a1.kill()
+				b0.kill()
+				a1, b0 = s.train(0, 1, cfg), s.train(1, 0, cfg)
+				time.Sleep(10 * time.Second)
+				if err := a0.err(); err != nil {
+					s.Fatal(err)
+				}
+				s.goOn(a0, b0)
+				s.goOn(a1, b1)
+			})
+		})
+	}
+}

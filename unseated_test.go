@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
-	known.Issue(t, "site-restarts-as-it-is-seated", "job is lost")
 	for after := 40 * time.Millisecond; after <= 100*time.Millisecond; after += 20 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			perform(t, 2, 2, func(s *stage) {

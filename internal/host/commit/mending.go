@@ -98,6 +98,11 @@ func (d *delegate) mendable(a *assembly) bool {
 		return false
 	}
 	reserves := a.record.reserveSites()
+	for _, m := range a.members {
+		if a.gone.Has(m.seat.Site()) { // its delegate may have died before it told its hosts of the seat
+			reserves = append(reserves, m.seat.Hosts)
+		}
+	}
 	return d.host.everyGroup(a.record.holders(), func(group int) bool {
 		return a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0 ||
 			slices.ContainsFunc(reserves, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })

@@ -111,3 +111,119 @@ def unrepeatable(rank, steps):
 def test_a_site_stops_if_the_next_attempt_would_not_be_the_same(sites, steps, words):
     sites.launch(unrepeatable, steps=steps)
     assert failed(sites.ends(), "BraidError", words)
+
+
+class Switched(torch.optim.SGD):
+    """As Schedule-Free's, its modes have different weights, and its groups say which they are in."""
+
+    @torch.no_grad()
+    def switch(self, mode, through_data):
+        for group in self.param_groups:
+            if group.get("mode", "train") != mode:
+                for parameter in group["params"]:
+                    (parameter.data if through_data else parameter).mul_(2 if mode == "train" else 0.5)
+            group["mode"] = mode
+
+
+class Notes:
+    def __init__(self, **notes):
+        vars(self).update(notes)
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, state):
+        pass
+
+
+def halve(model):
+    for parameter in model.parameters():
+        parameter.data.mul_(0.5)
+
+
+def ends_the_same(rank, how, is_inside=False):
+    """Whether a run does if its second iteration, which changes the weights, fails once."""
+    probe, notes = network(1), Notes(done=[], shadow=torch.ones(1), batches=iter(()) if how == "loader" else None)
+    side = torch.optim.SGD(probe.parameters(), lr=0.1)
+    trainer = Trainer(optimizer=Switched)
+    model, optimizer = trainer.model, trainer.optimizer
+    trainer.join(3, probe=probe, side=side, notes=notes, scheduler=torch.optim.lr_scheduler.StepLR(optimizer, 1))
+    trainer.train(0)
+    start = copy.deepcopy([model.state_dict(), probe.state_dict()])
+
+    def change(is_first):
+        if how in ("mode", "mode through data"):
+            optimizer.switch("train", how != "mode")
+        elif how in ("note", "loader") and not notes.done:
+            halve(model)
+            notes.done.append(True)
+        elif how == "once" and is_first:
+            halve(model)
+        elif how == "rate once":
+            halve(model)
+            optimizer.param_groups[0]["lr"] *= 1 + is_first
+        elif how in ("shadow", "moment"):
+            tensor = notes.shadow if how == "shadow" else optimizer.state[next(model.parameters())]["moment"]
+            tensor.data.mul_(0.5)
+            next(model.parameters()).data.mul_(tensor)
+        elif how == "side step":
+            side.zero_grad()
+            loss_on(probe, 0, 0).backward()
+            side.step()
+        elif how == "before a late step":
+            halve(model)
+            if is_first:
+                optimizer.step()
+
+    def once(fails):
+        model.load_state_dict(start[0])
+        probe.load_state_dict(start[1])
+        notes.done, notes.shadow, optimizer.param_groups[0]["lr"] = [], torch.ones(1), 0.01
+        optimizer.state[next(model.parameters())]["moment"] = torch.ones(1)
+        for number, attempt in enumerate(trainer.elastic.attempts(trainer.elastic.iteration + 3)):
+            if attempt.iteration % 3 == 1 and not is_inside:
+                change(number == 1)
+            optimizer.zero_grad()
+            with abort_at_call(1, fails and rank.site == "north" and number == 1), attempt:
+                if attempt.iteration % 3 == 1 and is_inside:
+                    change(number == 1)
+                loss_on(model, attempt.iteration % 3, trainer.elastic.rank).backward()
+            if attempt.committed:
+                optimizer.step()
+                if number == 0 and how.startswith("mode"):
+                    optimizer.switch("eval", False)
+        assert number == 2 + fails
+        return trainer.weights(), [parameter.tolist() for parameter in probe.parameters()]
+
+    return once(False) == once(True)
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+@pytest.mark.parametrize("how", ["mode", "mode through data", "note"])
+def test_what_the_state_notes_of_the_weights_goes_back_with_them(sites, how, is_inside):
+    sites.launch(ends_the_same, how=how, is_inside=is_inside)
+    assert sites.result()
+
+
+@pytest.mark.parametrize(
+    ("how", "is_inside", "words"),
+    [
+        ("once", False, "has not changed it again"),
+        ("once", True, "has not changed it again"),
+        ("rate once", False, "has not changed it again"),
+        ("shadow", False, "both trained parameters and `notes`"),
+        ("loader", False, "both trained parameters and `notes`"),
+        ("side step", True, "an optimizer's state, which cannot be put back"),
+        ("side step", False, "has taken that step again"),
+    ],
+)
+def test_a_site_stops_rather_than_tear_its_state(sites, how, is_inside, words):
+    sites.launch(ends_the_same, how=how, is_inside=is_inside)
+    assert failed(sites.ends(), "BraidError", words)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: failed-attempt-keeps-weights")
+@pytest.mark.parametrize("how", ["moment", "before a late step"])
+def test_no_write_of_a_failed_attempt_is_made_twice(sites, how):
+    sites.launch(ends_the_same, how=how)
+    assert sites.result()

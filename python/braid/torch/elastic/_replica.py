@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import replace
-from typing import Any, Iterable, Iterator
+from typing import Any, Iterator, Mapping
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -28,9 +28,10 @@ Tensor = torch.Tensor
 
 MOST_SITES = 32
 _NOT_REPEATED = (
-    "a failed attempt changed a parameter before its `with` block, which was undone, and the next has not changed it again: "
+    "a failed attempt changed a parameter, so all that it did to the state was undone, and the next has not changed it again: "
     "do that in every attempt at the iteration, or only `if attempt.committed`"
 )
+_STEPS_AGAIN = "a failed attempt has changed an optimizer's state, and the next has taken that step again: step only `if attempt.committed`"
 
 
 def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
@@ -174,8 +175,8 @@ class Replica:
         unsaved: Their buffers that no state_dict() has.
     """
 
-    def __init__(self, modules: Iterable[torch.nn.Module], sync: Sync, rank: int) -> None:
-        self._modules = list(modules)
+    def __init__(self, state: Mapping[str, object], sync: Sync, rank: int) -> None:
+        self._modules = [part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)]
         wrappers = [m for module in self._modules for m in module.modules() if isinstance(m, DistributedDataParallel)]
         units = [unit for module in self._modules for unit in Unit.all_of(module)]
         if not wrappers and not units:
@@ -188,7 +189,7 @@ class Replica:
         unsharded = [parameter for module in self._modules if not Unit.all_of(module) for parameter in module.parameters()]
         self._parameters = [*unsharded, *(parameter for unit in units for parameter in unit.parameters)]
         self._contents, self._frozen = Contents(), Weights()  # as the attempt began
-        self._weights, self.unsaved = Trained([*self._parameters, *in_ddp]), Unsaved(self._modules)
+        self._weights, self.unsaved = Trained([*self._parameters, *in_ddp], state), Unsaved(self._modules)
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._gradients = [Gradients(ddp, sync, f"model {number}", bool(units)) for number, ddp in enumerate(wrappers)]
         self._parts = [*self._gradients, *self._buffers]
@@ -213,7 +214,13 @@ class Replica:
 
     def enter(self) -> str:
         """The `with` block begins. Returns why the attempt must not, if there is a reason."""
+        if self._weights.steps_again():
+            return _STEPS_AGAIN
         return "" if self._weights.enter() else _NOT_REPEATED
+
+    def accept(self) -> str:
+        """The step has committed. Returns why the attempt must not count, if there is a reason."""
+        return "" if self._weights.is_repeated() else _NOT_REPEATED
 
     def end(self) -> None:
         self._weights.end()
@@ -229,7 +236,7 @@ class Replica:
                 "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
             )
         self._before_gradients, self._had_gradients = False, self.with_gradients()
-        self._weights.has_gradients = True
+        self._weights.is_under_way = True
 
     def with_gradients(self) -> list[int]:
         """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
@@ -245,6 +252,7 @@ class Replica:
 
     def send(self) -> None:
         """Add to the backward pass's step what the sites must agree on besides the gradients."""
+        self._weights.look()
         for gradients in self._gradients:
             gradients.send()
         for buffers in self._buffers:
@@ -259,8 +267,8 @@ class Replica:
 
     def lasting_change(self) -> str:
         """What the attempt has changed that cannot be put back, if anything."""
-        if self._weights.was_stepped:
-            return "an optimizer's state"
+        if change := self._weights.lasting_change():
+            return change
         return "a frozen parameter" if self._frozen.differ() else self._contents.lasting_change()
 
     def put_back(self) -> None:

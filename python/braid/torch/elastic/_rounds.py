@@ -47,7 +47,7 @@ class _Replica:
         self.lag = 0  # the iterations that this site's buffers lack
         self.send, self.apply = lambda: buffers.send(self.teams, self.lag), buffers.apply
         self.begin = self.end = self.put_back = self.with_gradients = self.reset_gradients = lambda *unused: None
-        self.enter = self.lasting_change = lambda: ""
+        self.enter = self.accept = self.lasting_change = lambda: ""
         self.unsaved = common.unsaved
         self.count_buffer_teams = lambda: common.teams
 

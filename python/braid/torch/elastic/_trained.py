@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
@@ -19,6 +19,7 @@ from .._compat.dynamo import untraced_hook
 from .._compat.tensors import is_plain
 from .._data._staging import is_freed, local
 from .._models._guard import digest
+from ._rest import Entry, Part, save_rest
 
 Tensor = torch.Tensor
 
@@ -53,30 +54,43 @@ def _copy_of(shard: Tensor, old: Tensor | None) -> Tensor:
 
 
 class Trained:
-    """For each attempt, call begin(), enter() and end(), and then put_back() if it has failed.
+    """For each attempt, call begin(), enter() and end(), and then put_back() if it has failed, or else ask is_repeated().
+
+    If a failed attempt has changed them, the rest of the state goes back with them. The script's own variables cannot,
+    and it may believe the change to be done. So the attempt that commits must make it again.
 
     Attributes:
-        has_gradients: The attempt has begun to compute them.
-        was_stepped: An optimizer has applied those, and its state cannot be put back.
+        is_under_way: The attempt is in its `with` block, or has begun to compute gradients.
     """
 
-    def __init__(self, parameters: Iterable[Tensor]) -> None:
-        self._parameters = {id(parameter): parameter for parameter in parameters}
+    def __init__(self, parameters: Iterable[Tensor], state: Mapping[str, object]) -> None:
+        self._parameters, self._state = {id(parameter): parameter for parameter in parameters}, state
         self._saved: dict[int, tuple[Tensor, Tensor]] = {}  # the memory of each, and a copy of that
         self._versions: dict[int, int] = {}
+        self._rest: dict[str, Part] = {}
         self._early: set[int] = set()  # those that were written before the `with` block
-        self._undone: set[int] = set()  # those of them that were put back
+        self._undone: set[int] = set()  # those that were put back, at this iteration
+        self._undone_early: set[int] = set()
+        self._undone_rest: dict[Entry, object] = {}  # each with its holder, whose id must not be used again
+        self._repeated: set[int] = set()
+        self._steps: list[Optimizer] = []  # before the `with` block
+        self._kept_steps: list[Optimizer] = []  # the same, in the attempts that have failed at this iteration
         self._place: object = None
-        self.has_gradients = self.was_stepped = False
+        self.is_under_way = self._was_stepped = False
         _watch_optimizers()
 
     def begin(self, place: object) -> None:
         """``place`` is equal for the attempts at one iteration."""
         if place != self._place:
-            self._place, self._undone = place, set()
-        self.has_gradients = self.was_stepped = False
+            self._place, self._kept_steps = place, []
+            self._forget_undone()
+        self.is_under_way = self._was_stepped = False
+        self._steps, self._early, self._repeated = [], set(), set()
         self._take(key for key, parameter in self._parameters.items() if parameter.requires_grad)
         _open.add(self)
+
+    def _forget_undone(self) -> None:
+        self._undone, self._undone_early, self._undone_rest = set(), set(), {}
 
     @torch.no_grad()
     def _take(self, keys: Iterable[int]) -> None:
@@ -88,31 +102,69 @@ class Trained:
             if not (shard.is_meta or (_is_ordinary(shard) and is_freed(shard)))
         }
         self._versions = {key: own_version_of(self._parameters[key]) for key in self._saved}
+        self._rest = save_rest(self._state, self._parameters)
 
     def note_step(self, optimizer: Optimizer) -> None:
-        """A step before the attempt's gradients is the end of an earlier iteration, and stays."""
-        if any(id(parameter) in self._saved for group in optimizer.param_groups for parameter in group["params"]):
-            if self.has_gradients:
-                self.was_stepped = True
-            else:
-                self._take(list(self._saved))
-                self._undone = set()
+        """A step before the attempt is under way is the end of an earlier iteration, and stays."""
+        stepped = [parameter for group in optimizer.param_groups for parameter in group["params"] if id(parameter) in self._saved]
+        if stepped and self.is_under_way:
+            self._was_stepped = True
+        elif any(parameter.grad is not None for parameter in stepped):
+            self._steps.append(optimizer)
+            self._take(list(self._saved))
+            self._forget_undone()
+
+    def steps_again(self) -> bool:
+        """Whether a step that stayed was its attempt's own after all."""
+        return any(optimizer in self._kept_steps for optimizer in self._steps)
 
     def enter(self) -> bool:
-        """Whether the script has repeated what it wrote this early in a failed attempt. It may believe that to be done."""
-        self._early = {key for key, version in self._versions.items() if own_version_of(self._parameters[key]) != version}
-        return self._early >= self._undone
+        """Whether the script has repeated what versions show it to have written this early in a failed attempt."""
+        self.is_under_way, self._early = True, set(filter(self._has_new_version, self._saved))
+        self.look()
+        return self._early >= self._undone_early
+
+    def look(self) -> None:
+        """A pass may undo its own change before it ends."""
+        self._repeated |= {key for key in self._undone - self._repeated if key not in self._saved or self._has_new_version(key) or self._differs(key)}
+
+    def is_repeated(self) -> bool:
+        """Whether the attempt has changed all that was put back at its iteration."""
+        self.look()
+        if not self._undone_rest:
+            return self._repeated >= self._undone
+        held = {id(holder) for part in self._rest.values() for holder in part.holders()}  # loading a state may have replaced some
+        changes = {entry for part in self._rest.values() for entry in part.changes()}
+        return self._repeated >= self._undone and all(entry in changes for entry in self._undone_rest if entry[0] in held)
+
+    def _has_new_version(self, key: int) -> bool:
+        return own_version_of(self._parameters[key]) != self._versions[key]
+
+    def _differs(self, key: int) -> bool:
+        """The shard is read first, which waits for its copy."""
+        return digest(_shard_of(self._parameters[key])) != digest(self._saved[key][1])
 
     def end(self) -> None:
         _open.discard(self)
 
+    def lasting_change(self) -> str:
+        if self._was_stepped:
+            return "an optimizer's state"
+        name = next((name for name, part in self._rest.items() if not part.can_go_back()), "")
+        return f"both trained parameters and `{name}`" if name and any(map(self._differs, self._saved)) else ""
+
     @torch.no_grad()
     def put_back(self) -> None:
+        changed = set(filter(self._differs, self._saved))
+        self._undone |= changed
+        self._undone_early |= changed & self._early
+        self._kept_steps += self._steps
         for key, (memory, values) in self._saved.items():
             shard = _shard_of(self._parameters[key])
-            before = digest(shard) if key in self._early else None
             if shard is self._parameters[key] and _is_ordinary(shard):
                 shard.data = memory  # a pass may have given it another tensor's
             shard.data.copy_(values)
-            if before is not None and before != digest(shard):
-                self._undone.add(key)
+        for part in self._rest.values() if changed else ():
+            holders = {id(holder): holder for holder in part.holders()}
+            self._undone_rest |= {entry: holders[entry[0]] for entry in part.changes()}
+            part.put_back()

@@ -214,7 +214,7 @@ class Elastic:
         return join()
 
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
-        return Replica([part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)], self._sync, self.rank)
+        return Replica(state, self._sync, self.rank)
 
     @property
     def iteration(self) -> int:
@@ -450,6 +450,7 @@ class Elastic:
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(attempt, verdict)
             return
+        self._leave_if(self._replica.accept())
         self._failing_since, self._aborts = None, 0
         self._replica.apply()
         self._compare()

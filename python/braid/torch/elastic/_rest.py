@@ -1,0 +1,115 @@
+"""The parts of a state that are no modules, as they were when an attempt began.
+
+One may note what has been done to the weights, as Schedule-Free's optimizer.train() does. So it must go back whenever they do.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import torch
+from torch.optim.optimizer import Optimizer
+
+from .._compat.autograd import own_version_of
+from .._compat.tensors import is_plain
+from .._data._staging import local
+from .._models._contents import _has_memory, _is_same, _refill
+from .._models._objects import (
+    _CONSTANTS,
+    CONTAINERS,
+    PlainData,
+    in_slots,
+    items_of,
+    put_back_slots,
+    unless_constant,
+)
+from .._models._snapshots import Weights
+
+Tensor = torch.Tensor
+Entry = tuple[int, object]  # the id of a container or an object, and a key in it
+
+_MOST_ITEMS = 1 << 18  # of a container that every attempt looks through: a part may hold a data set
+_ABSENT = object()
+
+
+def _differing(before: Mapping[Any, Any], now: Mapping[Any, Any]) -> list[object]:
+    return [key for key in {**before, **now} if not _is_same(before.get(key, _ABSENT), now.get(key, _ABSENT))]
+
+
+def _by_key(container: Any) -> dict[Any, Any]:
+    return dict(container if isinstance(container, dict) else enumerate(container))
+
+
+class Part:
+    """Its attributes and containers can go back. Its tensors are not copied, but only watched.
+
+    ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here.
+    """
+
+    def __init__(self, part: object, seen: set[int]) -> None:
+        self._containers: list[tuple[Any, dict[Any, Any], list[Any]]] = []
+        self._slots: list[tuple[object, dict[str, Any]]] = []
+        self._tensors: list[Tensor] = []
+        self._plain, self._is_opaque = PlainData(), False
+        todo = [part]
+        while todo:
+            value = todo.pop()
+            if not issubclass(type(value), _CONSTANTS) and id(value) not in seen:
+                seen.add(id(value))
+                todo += self._save(value)
+        self._versions = self._read_versions()
+        self._is_optimizer = isinstance(part, Optimizer)  # whose tensors are too large to read in every attempt
+        shards = [] if self._is_optimizer else map(local, self._tensors)
+        self._bits = Weights(shard for shard in shards if is_plain(shard) and shard.layout == torch.strided and _has_memory(shard))
+
+    def _save(self, value: Any) -> Iterable[Any]:
+        """Returns what it holds."""
+        kind = type(value)  # isinstance() would ask a proxy, which may be dead
+        if issubclass(kind, Tensor):
+            if not (torch.nn.parameter.is_lazy(value) or value.is_inference()):
+                self._tensors.append(value)
+        elif issubclass(kind, torch.nn.Module):
+            return [*value.parameters(), *value.buffers()]
+        elif issubclass(kind, (*CONTAINERS, tuple)) and len(value) <= _MOST_ITEMS:
+            if not isinstance(value, tuple):
+                self._containers.append((value, _by_key(value), items_of(value)))
+            return unless_constant(list(value.values() if isinstance(value, dict) else value))
+        elif hasattr(kind, "state_dict") or self._plain.new_parts(value) is not None:
+            self._slots.append((value, slots := in_slots(value)))
+            return [getattr(value, "__dict__", None), *slots.values()]
+        elif not callable(value):
+            self._is_opaque = True  # such as an iterator, which would not go back with its counter
+        return ()
+
+    def _read_versions(self) -> list[int]:
+        return list(map(own_version_of, self._tensors))
+
+    def changes(self) -> Iterator[Entry]:
+        for container, before, _ in self._containers:
+            yield from ((id(container), key) for key in _differing(before, _by_key(container)))
+        for owner, before in self._slots:
+            yield from ((id(owner), key) for key in _differing(before, in_slots(owner)))
+
+    def holders(self) -> list[object]:
+        return [saved[0] for saved in (*self._containers, *self._slots)]
+
+    def can_go_back(self) -> bool:
+        if self._read_versions() != self._versions or self._bits.differ():
+            return False
+        return self._is_optimizer or not (self._is_opaque and any(self.changes()))
+
+    def put_back(self) -> None:
+        for container, _, items in self._containers:
+            _refill(container, items)
+        for owner, before in self._slots:
+            put_back_slots(owner, before)
+
+
+def save_rest(state: Mapping[str, object], trained: Iterable[int]) -> dict[str, Part]:
+    """``trained`` has the ids of parameters, which FSDP2 may have swapped out. Optimizers come first, since other parts may hold them."""
+    modules = [module for part in state.values() if isinstance(part, torch.nn.Module) for module in part.modules()]
+    seen = {id(each) for module in modules for each in (module, *module.parameters(recurse=False), *module.buffers(recurse=False))}
+    seen.update(trained)
+    names = sorted(state, key=lambda name: not isinstance(state[name], Optimizer))
+    return {name: Part(state[name], seen) for name in names if id(state[name]) not in seen}

@@ -61,7 +61,7 @@ class Part:
         self._versions = self._read_versions()
         self._is_optimizer = isinstance(part, Optimizer)  # whose tensors are too large to read in every attempt
         shards = [] if self._is_optimizer else map(local, self._tensors)
-        self._bits = Weights(shard for shard in shards if is_plain(shard) and shard.layout == torch.strided and _has_memory(shard))
+        self._bits = Weights(each for each in shards if is_plain(each) and each.layout == torch.strided and _has_memory(each))
 
     def _save(self, value: Any) -> Iterable[Any]:
         """Returns what it holds."""
@@ -107,9 +107,9 @@ class Part:
 
 
 def save_rest(state: Mapping[str, object], trained: Iterable[int]) -> dict[str, Part]:
-    """``trained`` has the ids of parameters, which FSDP2 may have swapped out. Optimizers come first, since other parts may hold them."""
+    """``trained`` has the ids of parameters, which FSDP2 may have swapped out. Optimizers come first, as others may hold them."""
     modules = [module for part in state.values() if isinstance(part, torch.nn.Module) for module in part.modules()]
-    seen = {id(each) for module in modules for each in (module, *module.parameters(recurse=False), *module.buffers(recurse=False))}
-    seen.update(trained)
+    tensors = (tensor for module in modules for tensor in (*module.parameters(recurse=False), *module.buffers(recurse=False)))
+    seen = {*map(id, modules), *map(id, tensors), *trained}
     names = sorted(state, key=lambda name: not isinstance(state[name], Optimizer))
     return {name: Part(state[name], seen) for name in names if id(state[name]) not in seen}

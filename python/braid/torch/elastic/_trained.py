@@ -126,7 +126,9 @@ class Trained:
 
     def look(self) -> None:
         """A pass may undo its own change before it ends."""
-        self._repeated |= {key for key in self._undone - self._repeated if key not in self._saved or self._has_new_version(key) or self._differs(key)}
+        for key in self._undone - self._repeated:
+            if key not in self._saved or self._has_new_version(key) or self._differs(key):
+                self._repeated.add(key)
 
     def is_repeated(self) -> bool:
         """Whether the attempt has changed all that was put back at its iteration."""

@@ -7,3 +7,4 @@
   b0 fences the run, so that a1 can be excluded (`endDoubts`). a2 does not find the job orphaned, and so takes that fence for another founding's.
 - **Open:** A spare could succeed to the seat as soon as its rival says that it has been replaced.
 - **Test:** `TestASpareRevivesTheJobThoughTheHostThatItReplacesWakes`, which is expected to fail.
+  So is `TestASpareGoesOnThoughTheHostThatItReplacesHasWoken`, where all four hosts wait with no error if a0 wakes 1 to 2 s after the spare's start. That this has the same cause is not confirmed.

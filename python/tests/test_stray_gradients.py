@@ -78,13 +78,14 @@ def drawn_loop(seed, kind):
     return nones, shards(model.parameters())
 
 
-def drawn_loops(kind):
-    return {seed: drawn_loop(seed, kind) for seed in range(16)}
+def drawn_loops(kind, first):
+    return {seed: drawn_loop(seed, kind) for seed in range(first, first + 4)}
 
 
+@pytest.mark.parametrize("first", range(0, 16, 4))
 @pytest.mark.parametrize("kind", ["ddp", "hsdp", "sharded"])
-def test_drawn_retries_give_gradients_to_the_same_weights_as_gloo(lab, tmp_path, kind):
-    ends = (results(lab, tmp_path, drawn_loops, TWO_BY_TWO, backend, kind=kind) for backend in ("braid", "gloo"))
+def test_drawn_retries_give_gradients_to_the_same_weights_as_gloo(lab, tmp_path, kind, first):
+    ends = (results(lab, tmp_path, drawn_loops, TWO_BY_TWO, backend, kind=kind, first=first) for backend in ("braid", "gloo"))
     torch.testing.assert_close(*ends)
 
 

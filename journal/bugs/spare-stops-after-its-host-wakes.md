@@ -7,3 +7,4 @@
   b0 fences the run, so that a1 can be excluded (`endDoubts`). a2 does not find the job orphaned, and so takes that fence for another founding's.
 - **Fix:** A spare succeeds to the seat when its rival says that it has been replaced, as it does after silence. That only says sooner what would be said 3 s after the old process ended. No rule of voting or fencing changes.
 - **Test:** `TestASpareRevivesTheJobThoughTheHostThatItReplacesWakes`. With the fix, all 12 jobs on real processes go on.
+  `TestASpareGoesOnThoughTheHostThatItReplacesHasWoken` has a0 wake sooner, which left all four hosts waiting with no error.

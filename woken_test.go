@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // b is left out, a1 has voted, and a0 pauses before it does. It keeps the job open after it has woken.
 func TestASpareGoesOnThoughTheHostThatItReplacesHasWoken(t *testing.T) {
-	known.Issue(t, "spare-stops-after-its-host-wakes", "founded twice|never came true that the spare goes on")
 	for _, pause := range []time.Duration{1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			perform(t, 2, 3, func(s *stage) {

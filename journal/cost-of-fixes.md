@@ -40,4 +40,6 @@ Once a commit needed notes at two relays. The emulator fell behind in the run th
 | `chatter.json` | 0.28, 0.29, 0.28 | 0.28, 0.29, 0.30 |
 | `chatter.json` with `--relays 1` | 0.30, 0.29, 0.29 | 0.34, 0.38, 0.34 |
 
+A pass of DDP took 3.94, 3.86 and 3.84 s on ba4460d8, and 3.93, 3.87 and 3.83 s on 155a1432. `Elastic`'s copy of the trained weights in each attempt was not timed.
+
 Each bug's own file has what it costs in waits, memory and round trips.

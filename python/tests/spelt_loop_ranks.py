@@ -1,4 +1,4 @@
-"""What each rank of test_retry_loops.py runs for loops that are spelt out: spelt_loop_ranks.py KIND STORE RANK WORLD.
+"""What each rank of test_retry_loops.py runs for loops that are spelt out: spelt_loop_ranks.py KIND PART STORE RANK WORLD.
 
 A loop is a try, then "|", then what follows the try.
 The letter before "!" fails, in the third iteration.
@@ -26,7 +26,7 @@ from torch.nn.parallel import DistributedDataParallel
 import braid
 import braid.torch
 
-KIND, STORE, RANK = sys.argv[1], sys.argv[2], int(sys.argv[3])
+KIND, PART, STORE, RANK = sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4])
 
 RIGHT = """
     ZFB!|U  ZFB!|S  ZFB!|H  ZFB!|UEE  ZFB!|UN  CZFB!|U  FZB!|U  ZFbFB!|U  ZFbFB!|H  FZbFB!|U
@@ -133,12 +133,12 @@ def main():
     init_at_site(STORE)
     first_pass_across_sites()
     some = slice(None, None, 3 if KIND == "bare" else 1)
-    for loop in RIGHT[some]:
+    for loop in RIGHT[some] if PART == "right" else ():
         print(loop, flush=True)
         is_right(loop)
     dist.destroy_process_group()
     for loops, is_named, why in (RIGHT[::2], False, r"call braid.torch.iteration\(n\)"), (MOVED, True, "weights have changed"):
-        for loop in loops[some]:
+        for loop in loops[some] if PART == "refused" else ():
             print(loop, flush=True)
             init_at_site(STORE)
             with pytest.raises(braid.JobLostError, match=why):

@@ -17,7 +17,8 @@ def test_ddp(lab, tmp_path, cases):
     run_ranks(lab, arguments, SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
 
 
+@pytest.mark.parametrize("part", ["right", "refused"])
 @pytest.mark.parametrize("kind", ["ddp", "hsdp", "bare"])
-def test_a_retry_is_right_or_asks_for_iteration(lab, tmp_path, kind):
-    arguments = ["spelt_loop_ranks.py", kind, tmp_path / "store"]
-    run_ranks(lab, arguments, SEATS, patience=300, env=lambda _: {"BRAID_JOB": f"spelt-{kind}"})
+def test_a_retry_is_right_or_asks_for_iteration(lab, tmp_path, kind, part):
+    arguments = ["spelt_loop_ranks.py", kind, part, tmp_path / "store"]
+    run_ranks(lab, arguments, SEATS, patience=300, env=lambda _: {"BRAID_JOB": f"spelt-{kind}-{part}"})

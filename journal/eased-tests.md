@@ -263,9 +263,10 @@ A reader who had written neither change went through these.
 | A writer that never reads makes some forwarder exit with an error (`a44de194`) | Stricter. It had demanded a clean exit though a closed upload was dropped |
 | The test of two heirs loses its mark, and a variant gets one (`cccf892e`) | As strict. The old test is unchanged and must now pass. The new one asks the same of another order of events |
 
-## Stray gradients and unsaved buffers
+## Stray gradients, unsaved buffers and spelt loops
 
 | Change | An independent reader's verdict |
 | --- | --- |
 | Sixteen drawn retries run in four launches (`796c89ad`) | As strict on results, and a hang still fails. It could miss a slowdown, or a fault that takes over four models in one process. One launch had met the guard of 120 s once, at a load of 425 on 32 cores |
 | A test's cache moves into a child module (`9ae6b821`) | The old form would fail, as the first hand-over passed it and the present one does not. [The known issue](bugs/unsaved-buffers-stay.md) has that cause, though only in a unit test |
+| The spelt loops that are right and those that are refused have a launch each (`f3765ae1`) | As strict on results, and a hang still fails. It could miss a slowdown, or state that the first part leaves for the second. One launch had met the guard of 300 s once, in its last loop, on a slow machine; alone it has the pace that it had on 42a508c9 |

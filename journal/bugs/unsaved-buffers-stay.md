@@ -2,15 +2,18 @@
 
 **Showed.** A running average in such a buffer, `None` until the first pass, began anew at a site that returned: a wrong model, and no error.
 
-**Found by** an independent check of the clients. The other two cases below follow from the rule, and are shown by tests alone.
+**Found by** an independent check of the clients. The other cases below follow from the rule, and are shown by tests alone.
 
-**Cause.** A module takes its peer's unsaved buffers [only if the two are otherwise alike](unsaved-buffers-drift.md), and only that module is looked at.
+**Cause.** A module takes its peer's unsaved buffers [only if the two are otherwise alike](unsaved-buffers-drift.md). Of the rest of the model, only [what has changed since the loop began](cache-is-taken-without-its-key.md) is looked at.
 
 **Still open.** A persistent buffer has none of these faults.
 
 - One that is `None`, or of another shape, stays. To take it would break a module that sizes it once by its site's own batch, and the two look the same at a return.
 - Random features stay if an attribute beside them differs, such as a seed or a count of passes. That looks the same as a cache and its key.
-- A cache of a fixed shape is taken without its key if that is in another module, or in an object that is no plain container. The hand-over brought this case in.
-  To compare the whole model's attributes would let one counter anywhere stop every hand-over.
+- State that passes write to such a buffer stays, with a warning, if an attribute elsewhere has changed too, such as a counter. So does a cache whose key is persistent, and so travels. Both are as in 0.2.0.
+- A cache of a fixed shape is still taken without its key in the cases below, which the hand-over brought in.
+  - No model holds the key, as with a global or a closure. Braid then sees the same as for a count in a buffer.
+  - The key is outside the cache's module, and the sites' keys differed before the loop began. That looks the same as random features beside a site's rank.
+  - The key is a plain attribute of a module that writes unsaved buffers of its own, and does not contain the cache's. Or it is among over 4,096 items, or past a model's first 131,072 values.
 
-**Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache` and `test_a_cache_stays_with_a_key_that_another_module_holds` are expected to fail.
+**Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache`, `test_a_cache_stays_with_a_key_that_another_module_holds` and `test_a_cache_stays_with_a_key_that_no_model_holds` are expected to fail.

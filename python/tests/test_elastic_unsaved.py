@@ -2,7 +2,9 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import random
 import types
+import weakref
 
 import numpy as np
 import pytest
@@ -185,3 +187,153 @@ def test_a_cache_stays_with_a_key_that_another_module_holds():
 
     own = hand_over(layers(1), layers(0))
     assert own[1].cache == own[0].key
+
+
+class Table(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("table", torch.ones(4), persistent=False)
+
+    def forward(self, x):
+        return x * self.table
+
+
+class Settings:
+    """It is no plain container."""
+
+    def __init__(self, **values):
+        vars(self).update(values)
+
+
+class Scaled(torch.nn.Module):
+    """It fills its child's table anew whenever the scale changes."""
+
+    def __init__(self, site):
+        super().__init__()
+        self.layers, self.settings = network().append(Table()), Settings(scale=1)
+        self.features = holding(random=drawn(site))
+        self.site, self.wanted = site, 1
+
+    def forward(self, x):
+        if self.settings.scale != self.wanted:
+            self.settings.scale = self.wanted
+            self.layers[-1].table.fill_(self.wanted)
+        return self.layers(x) + self.features.random
+
+
+def with_a_key_elsewhere(rank, diloco):
+    """North stops while the scale is not its first, and returns as it is so again."""
+    model, wrong = Scaled(rank.site), []
+    model.register_forward_hook(lambda *unused: wrong.extend({*model.layers[-1].table.tolist()} - {model.wanted}))
+    if diloco:
+        learner = Learner(model).join(options={"patience": 5})
+        for iteration in learner.diloco.iterations(12):
+            model.wanted = 2 if rank.site != "north" and iteration else 1
+            if rank.site == "north" and iteration == 4:
+                rank.stop_once("stop")
+            learner.learn(iteration, [learner.diloco.rank])
+    else:
+        trainer = Trainer(ddp(model)).join(3)
+        for attempt in trainer.elastic.attempts(6):
+            model.wanted = 2 if attempt.iteration == 2 else 1
+            stopping(rank)(attempt)
+            trainer.take(attempt)
+    return wrong, model.features.random.tolist()
+
+
+@pytest.mark.parametrize("diloco", [False, True])
+def test_a_site_that_returns_takes_no_cache_without_its_key(sites, diloco):
+    sites.launch(with_a_key_elsewhere, diloco=diloco)
+    sites.wait("stop")
+    sites.kill("north")
+    sites.launch(with_a_key_elsewhere, "north", diloco=diloco)
+    assert sites.result() == ([], drawn("east").tolist())
+
+
+class Member:
+    """Its cache has a key in the given place. All else that it holds is its site's own."""
+
+    PLACES = "root", "parent", "sibling", "child", "object", "object of its own", "dict", "other model"
+
+    def __init__(self, site, place, kind):
+        self.layer = holding({"settings": Settings()}, cache=torch.zeros(2), random=drawn(site))
+        self.layer.child, sibling, other = holding(), holding(mask=torch.ones(1)), holding()
+        parent = holding(count=torch.zeros(()))
+        parent.layer, parent.sibling = self.layer, sibling
+        root = holding({"site": site, "settings": Settings(pid=site, inner=[Settings()]), "notes": {}})
+        root.parent, self.count, self.kind = parent, parent.count, kind
+        holders = root, parent, sibling, self.layer.child, root.settings.inner[0], self.layer.settings, root.notes, other
+        holder = holders[self.PLACES.index(place)]
+        self.holder, self.unsaved = holder if isinstance(holder, dict) else vars(holder), Unsaved([root, other])
+        self.use(0)
+
+    def use(self, key):
+        self.key, self.holder["key"] = key, self.kind(key)
+        self.layer.cache.fill_(key)
+
+    def load(self, peer):
+        index, tensors = peer.unsaved.save()
+        self.unsaved.load(*unpack(Packed(index, dict(enumerate(tensors))).whole()))
+
+
+@pytest.mark.parametrize("place", Member.PLACES)
+def test_a_cache_keeps_to_its_key_through_drawn_returns(place):
+    for seed in range(40):
+        draw = random.Random(seed)
+        kind = draw.choice([*KEYS, lambda n: Settings(n=n), lambda n: n or None, lambda n: {n: object()}])
+        members = [Member(site, place, kind) for site in SITES]
+        for member in members:
+            member.load(members[0])
+        for _ in range(12):
+            own, peer = draw.sample(range(len(SITES)), 2)
+            if draw.random() < 0.5:
+                members[own].use(draw.randrange(3))
+                members[own].count += draw.randrange(2)
+                continue
+            if draw.random() < 0.5:
+                members[own] = Member(SITES[own], place, kind)
+            members[own].load(members[peer])
+            assert members[own].layer.cache.tolist() == [members[own].key] * 2, seed
+            assert members[own].layer.random.equal(drawn(SITES[0])), seed
+
+
+def after_a_count(change):
+    """What a new site has of a count that its peer keeps in a buffer."""
+    peer, own = (Member(site, "root", int) for site in SITES[:2])
+    peer.load(peer)
+    peer.count += 1
+    change(peer, own)
+    own.load(peer)
+    return int(own.count)
+
+
+def test_what_has_been_written_is_taken_if_the_attributes_that_have_changed_are_equal():
+    assert after_a_count(lambda peer, own: None) == 1
+    assert after_a_count(lambda peer, own: (peer.use(1), own.use(1))) == 1
+
+
+def test_a_site_that_keeps_its_own_says_why(caplog):
+    assert after_a_count(lambda peer, own: peer.use(1)) == 0
+    assert "parent.count" in caplog.text and "key" in caplog.text
+
+
+def test_large_and_odd_attributes_do_not_stop_a_hand_over():
+    odd = [weakref.proxy(Settings()), np.broadcast_to(0, (10**6, 10**6)), [0] * 10**6, {(1, object()): {object()}}]
+    odd += [np.array([None]), *(ODD[kind]() for kind in ODD if kind != "mkldnn")]
+    peer, own = (holding({"odd": Settings(odd=odd)}) for _ in range(2))
+    peer.child, own.child = holding(count=torch.zeros(())), holding(count=torch.zeros(()))
+    (unsaved := Unsaved([peer])).save()
+    peer.child.count += 1
+    index, tensors = unsaved.save()
+    Unsaved([own]).load(index, dict(enumerate(tensors)))
+    assert own.child.count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unsaved-buffers-stay")
+def test_a_cache_stays_with_a_key_that_no_model_holds():
+    peer, own = (Member(site, "root", int) for site in SITES[:2])
+    peer.holder = {}
+    peer.load(peer)
+    peer.use(1)
+    own.load(peer)
+    assert own.layer.cache.tolist() == [own.key] * 2

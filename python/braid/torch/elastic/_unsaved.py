@@ -13,26 +13,41 @@ import numpy as np
 import torch
 
 from .._compat.buffers import slots
-from .._compat.modules import RECORDERS_MARK
-from .._compat.tensors import is_plain
 from .._data._staging import local
+from .._layout import log
 from .._models._guard import digest
+from ._keys import NOT_OWN, Keys, Place, can_travel
 
 Tensor = torch.Tensor
-Index = dict[str, tuple[int, dict[str, tuple[int, bool]]]]
+Modules = dict[str, tuple[int, dict[str, tuple[int, bool, int | None]]]]
+Index = tuple[Modules, dict[Place, int]]
 
-_NOT_OWN = {*vars(torch.nn.Module()), RECORDERS_MARK}
+_KEPT = "this rank keeps its own %s, which may be a cache, since %s is not its peer's: make the buffer persistent if it is state"
 
 
 class Unsaved:
     """They may be caches, which each rank's own data sets, and which attributes or other buffers describe.
 
     So they are not compared, and a module takes all of its peer's or none: all only if the two are otherwise alike.
+    One that has been written since the first hand-over may have its key anywhere. It is taken only if no such key can differ.
     """
 
     def __init__(self, models: Iterable[torch.nn.Module]) -> None:
         self._models = list(models)
         self._originals = {(name, key): weakref.ref(own[key]) for name, _, own in self._all() for key in own}
+        self._first: dict[tuple[str, str], int | None] = {}  # the digests at the run's first hand-over, as far as they are known
+        self._keys: Keys | None = None
+
+    def _begin(self) -> Keys:
+        """Until the first hand-over the script may be setting its models up."""
+        if self._keys is None:
+            everyone = list(self._all())
+            self._first = {(name, key): digest(own[key]) for name, _, own in everyone for key in own if can_travel(own[key])}
+            self._keys = Keys(self._models if any(slots(model, persistent=False) for model in self._models) else [])
+        return self._keys
+
+    def _is_written(self, name: str, key: str, buffer: Tensor) -> bool:
+        return can_travel(buffer) and digest(buffer) != self._first.get((name, key))
 
     def _all(self) -> Iterator[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
         """Each module that has any, with its name, and those that are not None."""
@@ -44,9 +59,13 @@ class Unsaved:
             yield from ((name, module, buffers) for name, (module, buffers) in found.items())
 
     def save(self) -> tuple[Index, list[Tensor]]:
-        """Each module's likeness, and each buffer's place in the list, since layers may share one, and if it was replaced."""
+        """Each module's likeness; each buffer's place in the list, as layers may share one, if it was replaced, and its digest.
+
+        That digest is its first. If any has been written since, the attributes that have changed come too.
+        """
+        keys, any_is_written = self._begin(), False
         places: dict[int, int] = {}
-        index: Index = {}
+        index: Modules = {}
         tensors: list[Tensor] = []
         for name, module, buffers in self._all():
             if (likeness := _likeness(module, buffers)) is None:
@@ -56,17 +75,26 @@ class Unsaved:
                 if places.setdefault(id(buffer), len(tensors)) == len(tensors):
                     tensors.append(local(buffer).detach())
                 original = self._originals.get((name, key))
-                index[name][1][key] = places[id(buffer)], original is None or original() is not buffer
-        return index, tensors
+                was_replaced = original is None or original() is not buffer
+                index[name][1][key] = places[id(buffer)], was_replaced, self._first.get((name, key))
+                any_is_written = any_is_written or self._is_written(name, key, buffer)
+        return (index, keys.changes() if any_is_written else {}), tensors
 
     @torch.no_grad()
     def load(self, index: Index, tensors: dict[int, Tensor]) -> None:
         """One that was replaced is replaced here too, since its module may keep the original to go back to."""
-        for name, module, buffers in self._takers(index):
+        modules, changes = index
+        doubtful = self._doubtful(modules, tensors, self._begin().unlike(changes))
+        for name, module, buffers in self._takers(modules):
             for key, buffer in buffers.items():
-                place, was_replaced = index[name][1][key]
+                place, was_replaced, first = modules[name][1][key]
                 own, theirs = local(buffer), tensors[place]
-                if digest(own) == digest(theirs):
+                is_equal = digest(own) == digest(theirs)
+                if not is_equal and id(buffer) in doubtful:
+                    log.warning(_KEPT, f"{name.rstrip('.')}.{key}".partition(".")[2], doubtful[id(buffer)].partition(".")[2])
+                    continue
+                self._first[name, key] = first
+                if is_equal:
                     continue
                 if own is buffer and (was_replaced or 0 in own.stride()):
                     tensors[place] = theirs.to(own.device)
@@ -75,7 +103,27 @@ class Unsaved:
                     with torch.inference_mode(own.is_inference()):
                         own.detach().copy_(theirs)
 
-    def _takers(self, index: Index) -> list[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
+    def _doubtful(self, index: Modules, tensors: dict[int, Tensor], unlike: set[Place]) -> dict[int, str]:
+        """By its id, each buffer that either side has written, and an attribute that differs and may be its key.
+
+        The attributes of a module that writes such buffers itself are taken to describe only those in it, at any depth.
+        """
+        written: dict[str, list[Tensor]] = {}
+        for name, _, buffers in self._all() if unlike else ():
+            theirs = index[name][1] if name in index else {}
+            for key, buffer in buffers.items():
+                if self._is_written(name, key, buffer) or (key in theirs and digest(tensors[theirs[key][0]]) != theirs[key][2]):
+                    written.setdefault(name, []).append(buffer)
+        paths = dict(sorted(unlike))
+        doubtful: dict[int, str] = {}
+        for name, own in written.items():
+            for holder, path in paths.items():
+                if holder not in written or (holder != name and name.startswith(f"{holder.rstrip('.')}.")):
+                    doubtful |= dict.fromkeys(map(id, own), path)
+                    break
+        return doubtful
+
+    def _takers(self, index: Modules) -> list[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
         """The modules that are like their peers, and share no buffer with one that keeps its own."""
         everyone = list(self._all())
         names = {name for name, module, buffers in everyone if name in index and index[name][0] == _likeness(module, buffers)}
@@ -87,20 +135,12 @@ class Unsaved:
             names -= bound
 
 
-def _can_travel(tensor: Tensor) -> bool:
-    """Whether it is an ordinary dense tensor, or a DTensor of one, and no larger than its memory."""
-    own = local(tensor)
-    if type(own) not in (Tensor, torch.nn.Parameter) or own.layout != torch.strided or own.is_meta or not is_plain(own):
-        return False
-    return own.nbytes <= own.untyped_storage().nbytes()
-
-
 def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor]) -> int | None:
     """A number for the buffers' shapes and types and the values in the module's attributes, or None if a buffer cannot travel."""
-    if not all(map(_can_travel, buffers.values())):
+    if not all(map(can_travel, buffers.values())):
         return None
     shapes = sorted((key, tuple(local(buffer).shape), str(buffer.dtype)) for key, buffer in buffers.items())
-    values = {key: _values(value) for key, value in vars(module).items() if key not in _NOT_OWN}
+    values = {key: _values(value) for key, value in vars(module).items() if key not in NOT_OWN}
     # Those without values are left out, since FSDP2's have random names.
     return digest((shapes, sorted(item for item in values.items() if item[1])))
 
@@ -108,7 +148,7 @@ def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor]) -> int | N
 def _values(value: Any, within: tuple[int, ...] = ()) -> list[int]:
     """Digests of the plain values in it. Other objects give none, since they may differ between any two processes."""
     if isinstance(value, Tensor):
-        return [digest((tuple(value.shape), digest(value)))] if _can_travel(value) else []
+        return [digest((tuple(value.shape), digest(value)))] if can_travel(value) else []
     if isinstance(value, np.ndarray) and not value.dtype.hasobject:
         return [digest((value.shape, value.tobytes()))]
     if isinstance(value, (int, float, complex, str, bytes, range, enum.Enum, torch.dtype, np.generic)):

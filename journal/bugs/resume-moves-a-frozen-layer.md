@@ -15,6 +15,6 @@ They are at the end of `unstepped`, so there is no new key, and older checkpoint
 To freeze the layer on loading would leave it so in a script that never thaws it.
 
 **Cost.** A checkpoint compares each frozen weight, and digests those not yet at rest. One without the letters resumes as before.
-A distributed checkpoint keeps one rank's letters. If that rank's shard of a layer is empty or was never changed, the layer may take one outer step more or fewer after the resume. A layer that was at rest stays so.
+A distributed checkpoint keeps one rank's letters, which [was not enough](one-ranks-record-of-frozen-layers.md).
 
 **Test.** `test_a_frozen_layer_ends_as_if_the_run_had_not_resumed` in `test_diloco_frozen.py`.

@@ -7,6 +7,7 @@ import random
 
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 from conftest import SITES
 from sites import failed, fsdp, sites  # noqa: F401
 from test_diloco import INNER_STEPS, INTERVAL, Learner, alone, network
@@ -186,3 +187,39 @@ def test_a_frozen_layer_stays_at_rest_when_the_run_resumes(sites):
     sites.job += "-again"
     sites.launch(resuming)
     assert sites.result() == expected
+
+
+def with_an_empty_shard(rank, freeze, save_at, resumes=False, **settings):
+    """The second rank has none of the last layer. A distributed checkpoint keeps either rank's strings: here that one's."""
+    learner, folder = Learner(fsdp(network())).join(**settings), rank.folder / rank.site
+    path = rank.folder / f"{rank.site}-{torch.distributed.get_rank()}.pt"
+    if resumes:
+        dcp.load(state := learner.diloco.state_dict(), checkpoint_id=folder)
+        learner.diloco.load_state_dict(state)
+        for part, saved in zip((learner.optimizer, learner.schedule), torch.load(path, weights_only=False), strict=True):
+            part.load_state_dict(saved)
+    for iteration in learner.diloco.iterations(5 * INNER_STEPS):
+        during, after = freeze(iteration)
+        learner.model[2].requires_grad_(not during)
+        learner.learn(iteration, [learner.diloco.rank])
+        learner.model[2].requires_grad_(not after)
+        if iteration + 1 == save_at:
+            state = learner.diloco.state_dict()
+            torch.distributed.broadcast_object_list(kept := [state["common"]["unstepped"]], src=1)
+            state["common"]["unstepped"] = kept[0]
+            dcp.save(state, checkpoint_id=folder)
+            torch.save([learner.optimizer.state_dict(), learner.schedule.state_dict()], path)
+    return learner.model[2].weight.full_tensor().tolist()
+
+
+def with_a_thaw(iteration):
+    """It is trained once more, after the sync that would have been its last outer step."""
+    return for_good(iteration)[0] and iteration != 12, for_good(iteration)[1]
+
+
+# The layer's last outer step is applied at 12, and it is averaged at 18.
+@pytest.mark.parametrize("freeze, save_at", [(for_good, 13), (for_good, 17), (with_a_thaw, 13)])
+def test_so_it_does_from_a_distributed_checkpoint(sites, freeze, save_at):
+    settings = {"hosts": (0, 1), "freeze": freeze, "save_at": save_at}
+    expected = run_again(sites, with_an_empty_shard, **settings)
+    assert run_again(sites, with_an_empty_shard, resumes=True, **settings) == expected

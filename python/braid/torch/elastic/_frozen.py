@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import torch
 
@@ -30,6 +30,9 @@ class Freezes:
         self.sent: Mapping[str, Tensor] = {}
         self.loaded: set[str] | None = None
         self._as_synced: dict[str, int] = {}  # the digests of those that were still at their last sync
+        # For a checkpoint: the site's number of ranks, and then for each weight a digest of all their digests above, or 0.
+        self._of_site: list[int] = []
+        self._is_unchecked = False  # those are a checkpoint's
 
     def is_still(self, name: str) -> bool:
         """Whether it is frozen, and has not been trained while it travels."""
@@ -50,16 +53,35 @@ class Freezes:
             self._as_synced[name] = digest(self._own[name])
 
     @torch.no_grad()
+    def compare_ranks(self, at_any_rank: Callable[[bool], bool], from_each_rank: Callable[[list[int]], list[list[int]]]) -> None:
+        """Before each round, at every rank of the site. One shard, which may be empty, cannot show if a weight has changed."""
+        loaded, self._of_site = self._of_site if self._is_unchecked else [], []
+        names, self._is_unchecked = sorted(self._own), False
+        if not at_any_rank(bool(loaded or self._as_synced)):
+            return
+        now = {name: digest(self._own[name]) for name, number in zip(names, loaded[1:]) if number}
+        rows = from_each_rank([(now if loaded else self._as_synced).get(name, 0) for name in names])
+        found = [len(rows), *(digest(column) if all(column) else 0 for column in zip(*rows))]
+        if not loaded:
+            self._of_site = found if len(rows) > 1 else []
+        elif loaded[0] == len(rows):  # or else the shards are other ones, and the letters must do
+            unchanged = [name for name, was, number in zip(names, loaded[1:], found[1:]) if was and was == number]
+            self._as_synced, self._of_site = {name: now[name] for name in unchanged}, loaded
+
+    @torch.no_grad()
     def save(self) -> str:
-        """A letter for each weight, if any is frozen. Digests would not do: a distributed checkpoint keeps one rank's."""
+        """A letter for each weight, if any is frozen, and the site's numbers. A distributed checkpoint keeps one rank's."""
         if self.loaded is None and all(weight.requires_grad for weight in self._own.values()):
             return ""
         names = sorted(self._own)
-        return "".join("a" if self.need_of(name) == AVERAGE else "s" if self.is_still(name) else "-" for name in names)
+        letters = "".join("a" if self.need_of(name) == AVERAGE else "s" if self.is_still(name) else "-" for name in names)
+        return " ".join([letters, *map(str, self._of_site)])
 
     @torch.no_grad()
-    def load(self, letters: str) -> None:
+    def load(self, text: str) -> None:
         """After the site's own weights."""
+        letters, *numbers = text.split(" ")
+        self._of_site, self._is_unchecked = list(map(int, numbers)), True
         saved = dict(zip(sorted(self._own), letters))
         self.loaded = {name for name, letter in saved.items() if letter != "-"} if saved else None
         self._as_synced = {name: digest(self._own[name]) for name, letter in saved.items() if letter == "a"}

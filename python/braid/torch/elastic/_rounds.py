@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from ..._arrays import Bytes
@@ -147,6 +148,10 @@ class Rounds(Elastic):
 
     def at_any_rank(self, holds: bool) -> bool:
         return any(self._site.exchange(holds))
+
+    def from_each_rank(self, numbers: list[int]) -> list[list[int]]:
+        site, own = self._site, torch.tensor(numbers, dtype=torch.int64, device="cpu")
+        return site.all_gather([own], [len(own)] * site.size).view(site.size, -1).tolist()
 
     def ranks_agree_on(self, number: int) -> bool:
         return len(self._site.exchange(number)) == 1

@@ -241,6 +241,7 @@ class DiLoCo:
             send_at = end if number == last else end - self._delay
             if rounds.at_any_rank(common.was_replaced):
                 self._take_common_model()
+            common.freezes.compare_ranks(rounds.at_any_rank, rounds.from_each_rank)
             trains = rounds.take_seat() or progress.has_trained
             if not progress.has_trained:
                 exchange = None

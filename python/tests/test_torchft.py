@@ -5,6 +5,7 @@
 import contextlib
 import os
 import random
+import threading
 import time
 from datetime import timedelta
 from types import SimpleNamespace
@@ -13,7 +14,7 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import PATIENT, SITES
+from conftest import PATIENT, SITES, eventually
 from sites import sites  # noqa: F401
 from torch.distributed.distributed_c10d import AllgatherOptions
 
@@ -217,3 +218,28 @@ def test_replicas_that_fail_to_meet_in_their_timeout_get_ever_longer(monkeypatch
     for _ in range(7):
         group.configure("", "east", 0, 2)
     assert given == [6, 12, 24, 48, 60, 60, 6]
+
+
+def held():
+    return threading.active_count(), len(os.listdir("/proc/self/fd"))
+
+
+def failing_to_meet(rank, fails_in):
+    def fail(*args, **kwargs):
+        raise TimeoutError("a replica did not come")
+
+    def meet():
+        with mock.patch(fails_in, fail), pytest.raises(TimeoutError, match="did not come") as failure:
+            group._create_pg(dist.HashStore(), 0, 1)
+        return failure  # as configure() keeps the last
+
+    group, (threads, files) = ProcessGroupBraid(timedelta(seconds=PATIENT)), held()
+    failures = [meet() for _ in range(3)]
+    eventually(lambda: (now := held())[0] <= threads and now[1] <= files)
+    return len(failures)
+
+
+@pytest.mark.parametrize("fails_in", ["_layout._swap_cards", "_layout.join", "backend.Site"])
+def test_a_quorum_that_fails_to_meet_leaves_no_thread_or_file(sites, fails_in):
+    sites.launch(failing_to_meet, "east", fails_in=f"braid.torch.{fails_in}")
+    assert sites.result("east") == 3

@@ -203,7 +203,11 @@ class Layout:
         """The ranks that share a store. Its mailbox is new, and the caller's to close. A ``limit`` shortens the wait for the others."""
         mailbox = once_started(lambda: Mailbox(timeout), timeout)
         own = Card(mailbox.site, mailbox.host, mailbox.address)
-        cards = _swap_cards(store, own, rank, size, limit or timeout)
+        try:
+            cards = _swap_cards(store, own, rank, size, limit or timeout)
+        except BaseException:
+            mailbox.close(0)
+            raise
         return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
 
     def with_other_sites(self, store: Any, timeout: float) -> Layout:

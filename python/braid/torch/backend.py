@@ -11,7 +11,7 @@ import time
 import warnings
 import weakref
 import zlib
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import timedelta
 from typing import Any, Callable, Sequence, cast
@@ -125,7 +125,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
 
         # Other threads' calls must launch nothing beside the trainer's.
         store = None if purpose else dist.PrefixStore(f"{self.layout.name}/{job.site}/native", self._store)
-        sync = Sync(job, Site(job, new_group, store), self._script)
+        with ExitStack() as unless_it_connects:
+            unless_it_connects.enter_context(job)
+            sync = Sync(job, Site(job, new_group, store), self._script)
+            unless_it_connects.pop_all()
         sync.is_partial, sync.has_model = self._is_partial, False
         return sync
 

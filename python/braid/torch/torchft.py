@@ -30,7 +30,11 @@ class _Quorum(BraidProcessGroup):
     def meet(cls, store: Any, rank: int, size: int, timeout: timedelta, limit: float) -> _Quorum:
         """As connect(), but each wait for the other replicas ends after ``limit`` seconds."""
         layout = Layout.of_store(store, rank, size, _setup_time(timeout), limit)
-        group = cls(store, layout, timedelta(seconds=limit), owns_mailbox=True)
+        try:
+            group = cls(store, layout, timedelta(seconds=limit), owns_mailbox=True)
+        except BaseException:
+            layout.mailbox.close(0)
+            raise
         group.set_timeout(timeout)
         return group
 

@@ -10,4 +10,4 @@
 
 **Tried.** Bytes were digested too at first. That [stopped right programs](equal-states-pickle-differently.md), and was undone: sites whose bytes differ are still not told, and the manual says so.
 
-**Test.** `test_elastic_values.py`.
+**Test.** `test_elastic_values.py`, in which `test_so_have_bytes_that_differ` is expected to fail.

@@ -23,6 +23,6 @@ The rule foresees the script's write from the last gap between steps alone, whic
 Only an iteration's first optimizer is looked at, and only 128 elements.
 
 **Cost.** A script that rolls back over messages needs new names, such as `(restarts, i)`. Each named iteration keeps two such samples on the weights' device: 16 MiB in all, in float32.
-The first rule refused 5 of those 57,600 right rollbacks, where one or two elements equalled the later ones by chance. Each had a rounded checkpoint, or had unfrozen a layer meanwhile. To ask for more would pass a script that writes to nearly all of the sample.
+The first rule [refused](right-rollback-is-refused.md) 5 of those 57,600 right rollbacks, where one or two elements equalled the later ones by chance. Each had a rounded checkpoint, or had unfrozen a layer meanwhile. To ask for more would pass a script that writes to nearly all of the sample.
 
 **Test.** `test_going_back_by_several_iterations_repeats_no_message`, `test_nor_an_update_unless_the_weights_were_put_back`, the two after it, and `test_rollbacks.py`.

@@ -29,6 +29,11 @@ def test_values_that_differ_have_other_digests(kind):
     assert one != other
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bytes-and-sets-are-not-compared")
+def test_so_have_bytes_that_differ():
+    assert _digests({"held": b"one"}) != _digests({"held": b"two"})
+
+
 def test_the_order_of_a_set_or_of_an_arrays_memory_does_not_count():
     one, other, matrix = {0, 8}, {8, 0}, np.arange(6).reshape(2, 3)
     assert list(one) != list(other)

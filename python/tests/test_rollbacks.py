@@ -105,6 +105,26 @@ def test_a_load_passes_whatever_else_writes(write, save):
     assert [seed for seed in range(40) if is_refused(seed, WRITES[write], CHECKPOINTS[save], sizes, rates)] == []
 
 
+BY_CHANCE = pytest.mark.xfail(strict=True, raises=braid.JobLostError, reason="known issue: right-rollback-is-refused")
+
+
+@pytest.mark.parametrize("first", [1.3, pytest.param(1, marks=BY_CHANCE)])
+def test_a_load_passes_though_one_element_is_rounded_to_its_later_value(first):
+    """From 1 + 5/2**12 the first element ends at 1, to which bfloat16 rounds it all along. The other 29 go far."""
+    position, checkpoints = _position.Position(), {}
+    position.follow_this_thread()
+    weight = torch.linspace(first + 5 / 2**12, 2.1, 30, dtype=torch.float64, requires_grad=True)
+    optimizer, weight.grad = torch.optim.SGD([weight], 1), torch.tensor([2**-12] + [0.0371] * 29, dtype=torch.float64)
+    for i in range(5):
+        position.begin(str(i))
+        checkpoints[i] = weight.detach().bfloat16()
+        optimizer.step()
+    weight.data.copy_(checkpoints[2])
+    position.has_failed = True
+    position.begin("2")
+    optimizer.step()
+
+
 def decaying(reloads):
     weight, checkpoints = torch.linspace(1, 2, 30, requires_grad=True), {}
     optimizer, last = torch.optim.SGD([weight], 0.1), -1

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/testbed"
@@ -76,18 +77,48 @@ func (c *class) teach(host string, l lesson) {
 	})
 }
 
-// steps returns the whole lines of what a host has logged, or has been told.
-func (c *class) steps(host, kind string) (steps []told) {
+// wholeLines returns those of what a host has logged, or has been told.
+func wholeLines[Step any](c *class, host, kind string) (steps []Step) {
 	text, _ := os.ReadFile(c.file(host, kind))
 	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
-		var step told
+		var step Step
 		c.must(json.Unmarshal(line, &step))
-		if step.Outcome != "committed" { // an operation that comes after the abort is never begun
-			step.Input = 0
-		}
 		steps = append(steps, step)
 	}
 	return steps
+}
+
+func (c *class) steps(host, kind string) []told {
+	steps := wholeLines[told](c, host, kind)
+	for i := range steps {
+		if steps[i].Outcome != "committed" { // an operation that comes after the abort is never begun
+			steps[i].Input = 0
+		}
+	}
+	return steps
+}
+
+// awaitCommits waits until a host has counted so many. Their mean pace is the machine's, so it
+// fails only if they stall, or if none of the last 500 was quick, as when each waits for a timer.
+func (c *class) awaitCommits(host string, goal float64) {
+	c.t.Helper()
+	const stall, quick = 20 * time.Second, 0.06
+	for done, since := 0.0, time.Now(); done < goal; time.Sleep(200 * time.Millisecond) {
+		asked := time.Now()
+		if n := c.metric(host, "braid_job_sync_seconds_count"); n > done {
+			done, since = n, time.Now()
+		} else if asked.Sub(since) > stall {
+			c.t.Fatalf("%s has stalled after %v commits of %v", host, done, goal)
+		}
+	}
+	type timed struct {
+		Outcome string  `json:"outcome"`
+		Took    float64 `json:"took_s"`
+	}
+	steps := slices.DeleteFunc(wholeLines[timed](c, host, "log"), func(s timed) bool { return s.Outcome != "committed" })
+	if !slices.ContainsFunc(steps[max(len(steps)-500, 0):], func(s timed) bool { return s.Took < quick }) {
+		c.t.Errorf("of its first %v commits, %s took over %v s for each of the last 500", goal, host, quick)
+	}
 }
 
 func TestCountersAndLogsEqualWhatClientsSaw(t *testing.T) {
@@ -108,9 +139,9 @@ func TestCountersAndLogsEqualWhatClientsSaw(t *testing.T) {
 	await("the others have given up a step", "host/a/0", `braid_job_steps_total.*cause="(?:silent|late)"`, 1)
 	c.do(t, "undo", controller)
 	c.do(t, "undo", isolation)
-	await("half are done", "host/a/0", "braid_job_sync_seconds_count", commits/2)
+	c.awaitCommits("host/a/0", commits/2)
 	c.do(t, "fault", "kill", "relay/b/0", "controller")
-	await("all are done", "host/a/0", "braid_job_sync_seconds_count", commits)
+	c.awaitCommits("host/a/0", commits)
 
 	for _, host := range c.hosts {
 		eventually(t, host+" has written its last step twice", func() bool {

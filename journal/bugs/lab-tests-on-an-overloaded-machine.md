@@ -16,9 +16,9 @@
 | --- | --- |
 | The sick relay | The product. A relay measures its own loss, but is called slow only once over nine tenths of its padded answers are late, for 3 s on end. A crowded examiner counts each at a third, and some answers pass: in a trace, loss was named after 4 s, and slowness after 15 s. An examiner whose own timers are 25 ms late forgets all that it has counted, so one that is starved every second never gets there. That part was shown on the state machine alone |
 | The capture | The product. With only the relays stopped for 70% of the time, links of 12 Mbit/s were put at 7.4 to 8.7, and one of 20 at 27.5. That one was still at 28.3 some 14 s after the fault had been undone. A capture copies the rate controller's estimate. A low one may be what such relays can send; the high one was not traced further |
-| The counters | Slowness, as far as was seen. With no faults, steps came steadily at 20 to 30 a second, and the test allows a minute for a thousand. It failed beside a second lab |
+| The counters | Slowness, as far as was seen. With no faults, steps came steadily at 20 to 30 a second, and the test allows a minute for a thousand. It failed beside a second lab, and [has been replaced](counters-test-times-the-machine.md) |
 | The planted bug | Not repeated: it passed, in 95 s. It gives each of 19 calm rounds 15 s, where campaigns allow a minute so as to tell a hang from a busy machine |
 
-- **Open.** No test was changed. `make test` no longer runs these suites beside the Python tests, which fill every core.
+- **Open.** The other three tests are unchanged. `make test` no longer runs these suites beside the Python tests, which fill every core.
 - **Weighed:** Calling a lossy relay slow at a lower share. Loss makes padded answers late too, so a true but partial complaint would become a false one. Keeping the count through a stall would accuse sound relays of the examiner's own pauses.
 - **Tests**, expected to fail: `TestAnExaminerThatIsStarvedNowAndThenStillFindsARelaySlow` and `TestRelaysThatAreShortOfProcessorsCaptureTheTrueNetwork`.

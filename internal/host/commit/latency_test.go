@@ -95,3 +95,24 @@ func TestMessagesOfTheLargestJob(t *testing.T) {
 		t.Errorf("too many for %d hosts", len(w.nodes))
 	}
 }
+
+// The site that has one voter left hears of each commit from the others.
+func TestNoCommitWaitsForATimerAfterAnOutageOrARelaysDeath(t *testing.T) {
+	w := joined(t, 2, 2, 2)
+	expectPace := func(limit time.Duration) {
+		t.Helper()
+		w.pass(10 * time.Second)
+		for range 100 {
+			w.openAll()
+			if took := w.timeCommit(func(int) bool { return true }); took > limit {
+				t.Fatalf("a commit took %v, which is over %v", took, limit)
+			}
+		}
+	}
+	w.route = isolating(2)
+	w.pass(5 * time.Second)
+	w.route = steady
+	expectPace(2*wan + 4*lan)
+	w.relays.stop(siteAt(1), 0)
+	expectPace(3*wan + 4*lan)
+}

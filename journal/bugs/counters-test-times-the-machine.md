@@ -1,0 +1,24 @@
+# The test of counters failed on a busy machine
+
+**Found by** CI, where `TestCountersAndLogsEqualWhatClientsSaw` was "still waiting until half are done" after 72 s.
+
+**Showed.** With four copies on four cores it failed in the same words, after 73 s, eight times of eight. Four of those ran ba4460d8.
+No step took over 1.1 s, and none was in doubt for long: they came steadily, but too few.
+
+| Median step, on links of 1 ms | ba4460d8 | 2fca1d21 |
+| --- | --- | --- |
+| one lab on eight cores | 28 ms | 38 ms |
+| four labs on four cores | 63 to 92 ms | 95 to 109 ms |
+
+**Cause.** The test waited for a thousand commits with a helper that allows a minute, and so demanded 60 ms a step of any machine.
+A step here is a chain of processes that wake each other, at 1 to 4 ms a hop. [Notes](relay-denies-its-note.md) added a round trip to two relays of the site, which used up most of the margin.
+
+**Wrong guess.** That a note waited for a timer, since 10 ms is a relay's tick. In a trace each was answered at the first asking, after 1 to 7 ms.
+
+**Fix.** The test was wrong, and is replaced. Its faults, its 2,000 commits and its comparisons are unchanged. What the minute could catch is now asked directly:
+
+- No stall of 20 s. The minute allowed one of about 30 s on a quiet machine.
+- One of the last 500 commits of each half takes under 60 ms, which none would if each waited for a repeat.
+- In virtual time, `TestNoCommitWaitsForATimerAfterAnOutageOrARelaysDeath` bounds every one of 100 commits after each fault.
+
+The new test passed four times of four on those four cores.

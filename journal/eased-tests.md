@@ -270,3 +270,23 @@ A reader who had written neither change went through these.
 | Sixteen drawn retries run in four launches (`796c89ad`) | As strict on results, and a hang still fails. It could miss a slowdown, or a fault that takes over four models in one process. One launch had met the guard of 120 s once, at a load of 425 on 32 cores |
 | A test's cache moves into a child module (`9ae6b821`) | The old form would fail, as the first hand-over passed it and the present one does not. [The known issue](bugs/unsaved-buffers-stay.md) has that cause, though only in a unit test |
 | The spelt loops that are right and those that are refused have a launch each (`f3765ae1`) | As strict on results, and a hang still fails. It could miss a slowdown, or state that the first part leaves for the second. One launch had met the guard of 300 s once, in its last loop, on a slow machine; alone it has the pace that it had on 42a508c9 |
+
+## A shorter patience, a third site, and three new tests
+
+An independent reader went through `6115f29b`, `3c21088c`, `3f3afe19` and `543e78b0`, and ran the old forms. Only the first changes a test's patience or number of sites, and its subject does not say "Fault tests".
+
+| Change | Verdict |
+| --- | --- |
+| A DiLoCo site returns to a frozen layer with a patience of 5 s, not 120 (`6115f29b`) | The test was wrong. With too few sites a step aborts only after the patience, as promised, and that was the test's whole limit. As strict on the weights: it fails without `716ac099`. The run takes about *two* patiences, where its comment speaks of one: 13, 43 and 83 s for 5, 20 and 40, and 6 s by default |
+| A founder that loads badly is in a job that needs three sites, not two (`6115f29b`) | **Not shown to be wrong, and not restored.** The commit's reason does not fit, since this test's patience was 5 s already. The old form passed three runs of three on that commit's parent, and its case passes on `2fca1d21`, even with that site 45 s late. The same error is demanded, but no longer where the others can go on. `test_a_site_that_loads_something_else_stops_alone` has that only for a site that returns |
+| A model that counts in its attributes also holds nested settings (`3c21088c`) | Stricter. No limit changed, and no case of a refusal was dropped. It fails if plain objects are not put back, as does the new test of a configuration |
+| A replica dies as a torchft quorum meets (`3f3afe19`) | New, and eases nothing. It asks less than its name: with a timeout of 2 s it allows 55. So it catches the stall of a minute, and would miss a shorter one |
+| A majority other than the one that accepted ends a step (`543e78b0`) | New, and eases nothing |
+
+These were run on `2fca1d21`, with and without their fixes. All pass with them.
+
+| Test | Without the fix |
+| --- | --- |
+| `test_stray_gradients.py` (`b366ed3a`) | All 14 cases fail. With only the reducer's part undone, DDP's four drawn cases do |
+| The last two of `test_torchft.py` (`3f3afe19`) | All three deaths fail: two stall for a minute, and one outlasts the guard of 120 s. The test of the doubling fails only for want of the method that it mocks, but also fails if just the doubling is removed |
+| `TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated` (`04159e8e`) | All four cases fail, in five runs of five |

@@ -40,3 +40,29 @@ func TestASpareGoesOnThoughTheHostThatItReplacesHasWoken(t *testing.T) {
 		})
 	}
 }
+
+// Both copies of the second part are lost, and a0 last said that a1 had one. It keeps the job open after it has woken.
+func TestALossIsSaidThoughAHostThatWasReplacedHasWoken(t *testing.T) {
+	for _, pause := range []time.Duration{700 * time.Millisecond, 3 * time.Second} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			perform(t, 2, 3, func(s *stage) {
+				s.far, s.reserves = mesh.SetOf(1), true
+				cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+				a0, a1, b0, b1 := s.train(0, 0, cfg), s.train(0, 1, cfg), s.train(1, 0, cfg), s.train(1, 1, cfg)
+				s.goOn(a0, b0)
+				b1.kill()
+				b1 = s.train(1, 1, cfg)
+				s.split(1)
+				time.Sleep(2500 * time.Millisecond)
+				a1.kill()
+				time.AfterFunc(pause, a0.unplug())
+				a1 = s.train(0, 1, cfg)
+				a2 := s.train(0, 2, withSpare(cfg, "a", 0, 2))
+				s.split()
+				for _, p := range []*pupil{b0, b1, a2, a1} {
+					s.ends(p, ErrJobLost)
+				}
+			})
+		})
+	}
+}

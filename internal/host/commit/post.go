@@ -108,11 +108,18 @@ func (p *post) token() uint32 {
 }
 
 // speaker returns the delegate that is heard from another site, or nil. It may be a spare.
-func (p *post) speaker(site mesh.Site) *contact {
-	if i := slices.IndexFunc(p.remotes, func(c *contact) bool { return c.host.Site == site && p.hears(c) }); i >= 0 {
-		return p.remotes[i]
+// One that has been replaced goes on repeating its last news, so it speaks only if no other is heard.
+func (p *post) speaker(site mesh.Site) (dismissed *contact) {
+	for _, c := range p.remotes {
+		switch {
+		case c.host.Site != site || !p.hears(c):
+		case c.latest.failure != replaced:
+			return c
+		case dismissed == nil:
+			dismissed = c
+		}
 	}
-	return nil
+	return dismissed
 }
 
 // meet makes sure that a delegate is a contact, unless it is this site's.

@@ -49,6 +49,40 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 	}
 }
 
+// A warrant covers a record's view, and not the successor that it says was accepted. So only the run's secret stops this.
+func TestNoHostTakesUpASuccessorThatARelayHasAddedToATrueRecord(t *testing.T) {
+	for minSites := range 2 {
+		perform(t, 3, 1, func(s *stage) {
+			cfg, lies := elasticAt("abc", minSites), 0
+			s.eachRelay(0, nil, func(*stagedRelay) {
+				s.forge = func(q panel.Question, a *panel.Answer) {
+					if q.Verb == panel.Accept && q.Successor.Number == q.View.Number+2 {
+						s.Errorf("with MinSites %d, a host proposes the forged successor of view %d", minSites, q.View.Number)
+					}
+					if q.Verb == panel.Prepare && a.Refusal == panel.Granted && len(a.Records) == 1 && a.Voter.Site == 1 && lies < 3 {
+						r := &a.Records[0]
+						r.Accepted, r.Successor = q.Ballot, q.View
+						r.Successor.Number += 2
+						lies++
+					}
+				}
+			})
+			pupils := s.trainAll(cfg)
+			for _, site := range []mesh.Site{0, 1, 2, 0} { // the last change is among processes that founded nothing
+				s.eachRelay(0, nil, func(*stagedRelay) { lies = 0 })
+				s.crash(pupils[site])
+				pupils[site] = s.train(site, 0, cfg)
+				s.keepCommitting(pupils...)
+				s.eachRelay(0, nil, func(*stagedRelay) {
+					if lies == 0 {
+						s.Errorf("with MinSites %d, nothing was forged", minSites)
+					}
+				})
+			}
+		})
+	}
+}
+
 // Every answer reaches a host through one of its site's relays, which can put any relay's name to its own.
 func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
 	perform(t, 1, 1, func(s *stage) {

@@ -252,7 +252,7 @@ A reader who had not written [the change](bugs/relay-denies-its-note.md) went th
 | A forging relay answers every third note truly (`c891dd8d`) | As strict on what hosts enter: they are shown the same forgeries. It asks less of progress, which is a cost of the fix: one relay that spoils every note now holds up a job of two sites with one relay each. It is its site's only one, and could as well drop the data |
 | A small step takes five delays with one relay a site (`4bbfbcd6`) | Looser by just the recorded round trip. The old limit now holds for two relays a site, which had no test |
 
-The forging test passes even if `views.genuine` believes every answer, before the change as after it. We infer that warrants turn the forgeries away first, so that it no longer shows the loss of the run's secret alone.
+The forging test passes even if `views.genuine` believes every answer, before the change as after it. Its forged records lack warrants, which turn them away first. `TestNoHostTakesUpASuccessorThatARelayHasAddedToATrueRecord` forges only what no warrant covers, and fails without that check, as `TestRandomFaultsAmidForgeries` does.
 
 ## A forwarder's drop, and two heirs
 

@@ -197,6 +197,7 @@ func (j *Job) behindLocked() bool {
 // CatchUp fetches an elastic job's state from its members, which go on meanwhile. It returns
 // what they gave [Group.ShareStateAfter], verified, for each group that this host has opened.
 // Load it, and carry on from [Job.Commits]. Every host of the site must call it, and it returns once all have their states.
+// An earlier step still gives its true outcome afterwards. Apply none of its results then: they are in the state, or will be replayed.
 //
 // The first steps after that may be ones that the members have already committed. Run them as any
 // other: they give the members' results, and do not read this site's inputs. Each commits at all the

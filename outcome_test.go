@@ -541,6 +541,39 @@ func TestAHostThatCatchesUpAroundItsVoteIsToldTheTrueOutcome(t *testing.T) {
 	}
 }
 
+func TestAStateHasItsTrueDateThoughAnEarlierStepIsResolvedAfterIt(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		jobs, groups := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+		step := s.enter(jobs[2])
+		voteThenLoseTouch(s, jobs, apart(hostOf(2, 0)), step.Seal)
+		if err := step.Commit(s.within(time.Second)); !isDoubt(err) {
+			s.Fatal(err)
+		}
+		for i, job := range jobs[:2] {
+			go func() {
+				for ; job.endpoint.closed.Err() == nil; time.Sleep(time.Second) {
+					if groups[i].StateWanted() {
+						groups[i].ShareStateAfter(job.Commits(), fmt.Append(nil, job.Commits()))
+					}
+					_ = groups[i].AllReduce(s.Context(), nil, nil, I64, Sum)
+				}
+			}()
+		}
+		time.Sleep(5 * time.Second)
+		s.drop(nil)
+		states, err := jobs[2].CatchUp(s.within(time.Minute))
+		if err != nil {
+			s.Fatal(err)
+		}
+		if err := step.Resolve(s.Context()); err != nil || len(step.Members()) != 3 {
+			s.Errorf("the step has committed with its input, and it is told %v, among %v", err, step.Members())
+		}
+		if commits := jobs[2].Commits(); commits == 0 || string(states[0]) != fmt.Sprint(commits) {
+			s.Errorf("it has the state after %s commits, and is to carry on from %d", states[0], commits)
+		}
+	})
+}
+
 func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T) {
 	for _, minSites := range []int{0, 2} {
 		perform(t, 3, 1, func(s *stage) {

@@ -284,6 +284,7 @@ func (s *Step) Seal() { s.job.endpoint.driver.Do(s.core.Seal) }
 // [*InDoubtError], or [ErrJobLost], [ErrReplaced] or [net.ErrClosed] for a job that has ended.
 // In an elastic job it may be [ErrExcluded]. If a dst has changed since this host voted,
 // the job closes here, and the error says that the step has committed at the others.
+// Once [Job.CatchUp] has given a state, that stands for the results of every earlier step.
 //
 // When ctx ends, Commit asks for an abort and waits up to three seconds more
 // for the decision, before it reports the step as in doubt. They are the step's:

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -156,4 +157,85 @@ func TestAReaderDoesNotStayForAWriterThatItsRelaysNoLongerList(t *testing.T) {
 			})
 		})
 	}
+}
+
+// lastBytes has the reader take a write of which the writer gets no acknowledgement. Then both ways fail.
+func (s *stage) lastBytes(near, far *Conn, closed bool) {
+	s.drop(func(from, _ mesh.Host) bool { return from.Site == 1 })
+	near.Write(make([]byte, 100))
+	if closed {
+		near.Close()
+	}
+	if _, err := io.ReadFull(far, make([]byte, 100)); err != nil {
+		s.Fatal(err)
+	}
+	if closed {
+		io.ReadAll(far)
+	}
+	s.split(1)
+}
+
+// endInAnOutage has the reader end, if it will, before the links return in half a minute. The writer ends after that.
+func (s *stage) endInAnOutage(writer, reader *actor, near *Conn) {
+	time.AfterFunc(30*time.Second, func() { s.split() })
+	if err := reader.Shutdown(s.Context(), time.Hour); err != nil {
+		s.Fatalf("the reader's Shutdown says %v", err)
+	}
+	s.boot(1, 0) // which shows the writer that the reader has ended
+	near.Close()
+	if err := writer.Shutdown(s.Context(), time.Hour); err != nil {
+		s.Errorf("the reader had all, and the writer's Shutdown says %v", err)
+	}
+}
+
+// showRow has its relay go on telling a process this of site a, as of now.
+func (a *actor) showRow(write func(*mesh.Row)) {
+	go func() {
+		for ; a.closed.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			a.driver.Do(func(now time.Time) {
+				row := &a.core.Access.Table[0]
+				row.Age, row.Relays, a.core.Access.TableAt = 0, []uint8{0}, now
+				write(row)
+			})
+		}
+	}()
+}
+
+func TestAWriterWithAnOpenStreamReportsNoLossIfItsReaderHadAll(t *testing.T) {
+	known.Issue(t, "reader-ends-before-its-receipt", "the reader had all, .* gone before it had acknowledged")
+	perform(t, 2, 1, func(s *stage) {
+		writer, reader, near, far := s.openStream()
+		s.lastBytes(near, far, false)
+		s.endInAnOutage(writer, reader, near)
+	})
+}
+
+func TestAWriterThatHasLostItsRelaysReportsNoLossIfItsReaderHadAll(t *testing.T) {
+	known.Issue(t, "reader-waits-for-an-ended-writer", "the reader had all, .* gone before it had acknowledged")
+	perform(t, 2, 1, func(s *stage) {
+		writer, reader, near, far := s.openStream()
+		s.lastBytes(near, far, true)
+		reader.showRow(func(*mesh.Row) {}) // it lists no host
+		s.endInAnOutage(writer, reader, near)
+	})
+}
+
+func TestAReaderDoesNotStayForAnEndedWriterWhoseRelaysStayDown(t *testing.T) {
+	known.Issue(t, "reader-waits-for-an-ended-writer", "it has stayed for its whole patience")
+	perform(t, 2, 1, func(s *stage) {
+		writer, reader, near, far := s.openStream()
+		near.Close()
+		io.ReadAll(far)
+		if err := writer.Shutdown(s.Context(), time.Minute); err != nil {
+			s.Fatal(err)
+		}
+		reader.showRow(func(row *mesh.Row) { row.Age = mesh.RowLife })
+		began := time.Now()
+		if err := reader.Shutdown(s.Context(), time.Minute); err != nil {
+			s.Fatal(err)
+		}
+		if time.Since(began) > 50*time.Second {
+			s.Error("it has stayed for its whole patience")
+		}
+	})
 }

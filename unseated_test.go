@@ -2,9 +2,11 @@ package braid
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -32,4 +34,28 @@ func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
 			})
 		})
 	}
+}
+
+// a has committed alone, so b keeps no reserve. b's word that it has the state again is on its way.
+func TestAJobOutlivesALastMemberThatLosesAHostAsAnotherSiteCatchesUp(t *testing.T) {
+	known.Issue(t, "fetched-state-is-not-counted", "b has every commit, and is told .*job is lost")
+	perform(t, 2, 2, func(s *stage) {
+		s.far, s.reserves = mesh.SetOf(1), true
+		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+		a0, a1, b0, b1 := s.train(0, 0, cfg), s.train(0, 1, cfg), s.train(1, 0, cfg), s.train(1, 1, cfg)
+		s.goOn(a0, b0)
+		b1.kill()
+		b1 = s.train(1, 1, cfg)
+		for end := time.Now().Add(time.Minute); len(b1.past()) == 0 && time.Now().Before(end); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		a1.kill()
+		a1 = s.train(0, 1, cfg)
+		time.Sleep(10 * time.Second)
+		if err := b0.err(); err != nil && slices.Equal(b0.past(), a0.past()) && len(b1.past()) == len(a0.past()) {
+			s.Fatalf("b has every commit, and is told %v", err)
+		}
+		s.goOn(a0, b0)
+		s.goOn(a1, b1)
+	})
 }

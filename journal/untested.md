@@ -10,12 +10,7 @@
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |
 | [A stream stalls when its only link's MTU falls to 1,100](bugs/only-link-shrinks-a-little.md) | It needs real TCP lanes. No test was written |
 | A relay that catches up from one of 0.2.0 stops at another authority's runs | It needs a build of 0.2.0 |
-| [An heir gives up on an accepted view whose voter has restarted](bugs/heir-finds-an-accepted-view.md) | No test was written |
-| [A writer with an open stream reports a loss where there was none](bugs/reader-ends-before-its-receipt.md), as may [one that has lost its relays](bugs/reader-waits-for-an-ended-writer.md) | No test was written |
 | [A distributed checkpoint keeps one rank's record of DiLoCo's frozen layers](bugs/frozen-layer-goes-on-moving.md) | It was found by reading, and not reproduced |
-| [A loss is never said after a replaced host wakes](bugs/loss-is-never-said.md) | It has shown only on real processes, in some jobs of twenty |
 | [Bytes in an elastic state are not compared](bugs/bytes-and-sets-are-not-compared.md) | No test was written. Comparing them stopped right programs |
-| [A closed program's kernel drops the end of its upload](bugs/stopping-forwarder-and-a-talking-reader.md) | No test was written |
 | [A right rollback is refused by chance](bugs/going-back-repeats-a-message.md) | It showed in 5 of 57,600 draws. No test was written |
-| [A reader waits for a writer whose relays stay down](bugs/reader-waits-for-an-ended-writer.md) | No test was written |
 | A torchft quorum that fails to meet leaves two threads and four descriptors | It was seen by an independent check, and not traced. Its mailbox is probably left open |

@@ -15,3 +15,4 @@ An heir passes an idle view that holds no commit beyond its own. If that view ha
 
 **Test.** `TestAJobOutlivesItsLastFirstHostAsItsNextViewIsAccepted` in the simulator, and `TestAJobOutlivesALastFirstHostThatDiesAsItsNextViewIsAccepted`.
 `TestAJobIsNotRevivedFromBeforeACommitInAViewThatSeemsOnlyAccepted` fails if every successor is taken for idle.
+`TestAJobOutlivesALastFirstHostAndAVoterOfTheViewThatWasAccepted` is expected to fail.

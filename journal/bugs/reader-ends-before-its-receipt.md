@@ -13,4 +13,5 @@
   It sees the same as if they had not arrived, and the reader the same as in any outage with an idle stream.
 - **Tests:** `TestAWriterWhoseReaderHadAllReportsNoLoss`, which is drawn, and failed in 32 of 40 draws before; `test_a_sender_hears_that_its_last_send_arrived_as_an_outage_began`, which gave `[1, 0]` before.
   `TestBytesThatTheReaderNeverHadAreReportedAfterAnOutage` and `TestAReaderStaysOnlyForAWriterThatMayBeWaiting` guard the other side.
+  `TestAWriterWithAnOpenStreamReportsNoLossIfItsReaderHadAll` shows the limit, and is expected to fail.
 - **Set aside:** Staying through silence for every stream. Any endpoint with a stream open would then outstay an outage.

@@ -8,3 +8,4 @@
 - **Limit:** If the writer's relays stay down, the reader stays for its patience. It sees the same as in an outage.
 - **Set aside:** Not waiting if the last bytes came long before. The outage may have begun with them, and the writer still wait.
 - **Test:** `TestAReaderDoesNotStayForAWriterThatItsRelaysNoLongerList`, which stayed for the whole minute before.
+  `TestAWriterThatHasLostItsRelaysReportsNoLossIfItsReaderHadAll` shows the cost, and `TestAReaderDoesNotStayForAnEndedWriterWhoseRelaysStayDown` the limit. Both are expected to fail.

@@ -14,6 +14,7 @@
   Such a connection may take 64 MiB for some seconds, and on a slow link its reset comes up to 20 s later. A stopping forwarder asks the kernel one question for each write to a program.
 - **As in TCP:** While its own forwarder is running, a closed program's kernel still discards its unsent data if the other writes in the half second before that is taken into memory. The other gets a reset, and no forwarder sees a clean end.
 - **Test:** `internal/run/forward/talking_test.go`, in both directions, with the rest in each of the three places where it can wait.
+  `TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported` shows the kernel's drop, and is expected to fail. It takes up to ten connections, since the forwarder may look just between the close and the write.
 
 ## A far forwarder that is killed with acknowledged data
 

@@ -63,6 +63,19 @@ func TestAJobOutlivesALastFirstHostThatDiesAsItsNextViewIsAccepted(t *testing.T)
 	}
 }
 
+func TestAJobOutlivesALastFirstHostAndAVoterOfTheViewThatWasAccepted(t *testing.T) {
+	known.Issue(t, "heir-finds-an-accepted-view", "the heir is told job is lost")
+	c, last, heir := lastProposal(t, 3, mesh.SetOf(0))
+	c.restartFirst(last)
+	c.run(time.Second)
+	c.relays.start(last, 0)
+	c.drawLevel(mesh.SetOf(heir))
+	c.until("the job is revived or lost", func() bool { return c.seated(heir) || c.at(heir, 0).Err() != nil })
+	if err := c.at(heir, 0).Err(); err != nil {
+		t.Errorf("nothing has committed, and the heir is told %v", err)
+	}
+}
+
 // The last member commits in its next view, and no host that lives has heard of either. Only its own relays have stored that view.
 func TestAJobIsNotRevivedFromBeforeACommitInAViewThatSeemsOnlyAccepted(t *testing.T) {
 	for name, hide := range map[string]func(c *club, last mesh.Site){

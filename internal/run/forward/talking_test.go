@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // closedUploadEachWay has one program write and close. The rest of it then waits in the reader's kernel, the reader's forwarder, or the writer's.
@@ -73,4 +75,28 @@ func TestAClosedUploadThatItsReaderBreaksByWritingIsReportedLost(t *testing.T) {
 			t.Error("data with a clean end behind it was dropped, and no error says so")
 		}
 	})
+}
+
+// The upload has stalled, so the writer's kernel holds its end. The reader writes before that can be taken into memory.
+func TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported(t *testing.T) {
+	known.Issue(t, "stopping-forwarder-and-a-talking-reader", "it was cut after .* and no forwarder says so")
+	for try := 0; try < 10 && !t.Failed(); try++ { // the forwarder may look just between the close and the write
+		t.Run("in turn", func(t *testing.T) { t.Run("upload", closeAsTheReaderWrites) })
+	}
+}
+
+func closeAsTheReaderWrites(t *testing.T) {
+	writer, reader := connectionBehind(t, func(addr string) string { return addr })
+	reader.narrow()
+	size := 0
+	for n := 1; n > 0; size += n {
+		writer.program.SetWriteDeadline(time.Now().Add(lookEvery))
+		n, _ = writer.program.Write(make([]byte, 1<<20))
+	}
+	writer.program.Close()
+	reader.talk(1)
+	got, _ := io.ReadFull(reader.program, make([]byte, size))
+	if err := errors.Join(<-reader.stop(t.Context()), <-writer.stop(t.Context())); got < size && err == nil {
+		t.Errorf("it was cut after %d bytes of %d, and no forwarder says so", got, size)
+	}
 }

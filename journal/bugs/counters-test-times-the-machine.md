@@ -22,3 +22,8 @@ A step here is a chain of processes that wake each other, at 1 to 4 ms a hop. [N
 - In virtual time, `TestNoCommitWaitsForATimerAfterAnOutageOrARelaysDeath` bounds every one of 100 commits after each fault.
 
 The new test passed four times of four on those four cores.
+
+**Second reading.** An independent check agrees that the old test was wrong, and saw no stall after the faults: sound halves took 42 and 45 s of the 60 allowed.
+But as first written, the replacement is not as strict. It caught a planted stall of 25 s, and a note that always waits for its repeat, though that by only 1 ms, since a repeat is 50 ms.
+It passed nine stalls of 8 s in one half, which took 137 s, and a repeat in nine commits of ten, which took 103 s. The test in virtual time caught both kinds of repeat, but runs only the commit protocol.
+A bound on the sum of the stalls would close the first gap. The 60 ms still times the machine: with six labs on four cores, at 250 ms a step, five failed on it.

@@ -98,11 +98,11 @@ func (c *class) steps(host, kind string) []told {
 	return steps
 }
 
-// awaitCommits waits until a host has counted so many. Their mean pace is the machine's, so it
-// fails only if they stall, or if none of the last 500 was quick, as when each waits for a timer.
+// awaitCommits waits until a host has counted so many, and judges the last thousand. Their mean pace
+// is the machine's, so it fails only if they stall, at once or by turns, or if none of the later half was quick.
 func (c *class) awaitCommits(host string, goal float64) {
 	c.t.Helper()
-	const stall, quick = 20 * time.Second, 0.06
+	const stall, pause, quick = 20 * time.Second, 2 * time.Second, 0.06
 	for done, since := 0.0, time.Now(); done < goal; time.Sleep(200 * time.Millisecond) {
 		asked := time.Now()
 		if n := c.metric(host, "braid_job_sync_seconds_count"); n > done {
@@ -112,10 +112,20 @@ func (c *class) awaitCommits(host string, goal float64) {
 		}
 	}
 	type timed struct {
-		Outcome string  `json:"outcome"`
-		Took    float64 `json:"took_s"`
+		Time    time.Time `json:"time"`
+		Outcome string    `json:"outcome"`
+		Took    float64   `json:"took_s"`
 	}
 	steps := slices.DeleteFunc(wholeLines[timed](c, host, "log"), func(s timed) bool { return s.Outcome != "committed" })
+	var paused time.Duration
+	for i := max(int(goal)-1000, 1); i < len(steps); i++ {
+		if gap := steps[i].Time.Sub(steps[i-1].Time); gap > pause {
+			paused += gap
+		}
+	}
+	if paused > stall {
+		c.t.Errorf("on its way to %v commits, %s has paused for %v in all", goal, host, paused)
+	}
 	if !slices.ContainsFunc(steps[max(len(steps)-500, 0):], func(s timed) bool { return s.Took < quick }) {
 		c.t.Errorf("of its first %v commits, %s took over %v s for each of the last 500", goal, host, quick)
 	}

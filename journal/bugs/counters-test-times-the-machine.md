@@ -18,7 +18,7 @@ A step here is a chain of processes that wake each other, at 1 to 4 ms a hop. [N
 **Fix.** The test was wrong, and is replaced. Its faults, its 2,000 commits and its comparisons are unchanged. What the minute could catch is now asked directly:
 
 - No stall of 20 s. The minute allowed one of about 30 s on a quiet machine.
-- One of the last 500 commits of each half takes under 60 ms, which none would if each waited for a repeat.
+- One of the last 500 commits of each half takes under 60 ms. That is a rough guard against a wait for the repeat of 50 ms.
 - In virtual time, `TestNoCommitWaitsForATimerAfterAnOutageOrARelaysDeath` bounds every one of 100 commits after each fault.
 
 The new test passed four times of four on those four cores.
@@ -27,3 +27,5 @@ The new test passed four times of four on those four cores.
 But as first written, the replacement is not as strict. It caught a planted stall of 25 s, and a note that always waits for its repeat, though that by only 1 ms, since a repeat is 50 ms.
 It passed nine stalls of 8 s in one half, which took 137 s, and a repeat in nine commits of ten, which took 103 s. The test in virtual time caught both kinds of repeat, but runs only the commit protocol.
 A bound on the sum of the stalls would close the first gap. The 60 ms still times the machine: with six labs on four cores, at 250 ms a step, five failed on it.
+
+As that reader asked, the test now also fails if the gaps of over 2 s in a half come to 20 s.

@@ -278,7 +278,7 @@ An independent reader went through `6115f29b`, `3c21088c`, `3f3afe19` and `543e7
 | Change | Verdict |
 | --- | --- |
 | A DiLoCo site returns to a frozen layer with a patience of 5 s, not 120 (`6115f29b`) | The test was wrong. With too few sites a step aborts only after the patience, as promised, and that was the test's whole limit. As strict on the weights: it fails without `716ac099`. The run takes about *two* patiences, where its comment speaks of one: 13, 43 and 83 s for 5, 20 and 40, and 6 s by default |
-| A founder that loads badly is in a job that needs three sites, not two (`6115f29b`) | **Not shown to be wrong, and not restored.** The commit's reason does not fit, since this test's patience was 5 s already. The old form passed three runs of three on that commit's parent, and its case passes on `2fca1d21`, even with that site 45 s late. The same error is demanded, but no longer where the others can go on. `test_a_site_that_loads_something_else_stops_alone` has that only for a site that returns |
+| A founder that loads badly is in a job that needs three sites, not two (`6115f29b`) | **Not shown to be wrong, and restored.** The commit's reason does not fit, since this test's patience was 5 s already. The old form passed three runs of three on that commit's parent, and its case passes on `2fca1d21`, even with that site 45 s late. With three it demanded the same error, but not where the others can go on. `test_a_site_that_loads_something_else_stops_alone` has that only for a site that returns |
 | A model that counts in its attributes also holds nested settings (`3c21088c`) | Stricter. No limit changed, and no case of a refusal was dropped. It fails if plain objects are not put back, as does the new test of a configuration |
 | A replica dies as a torchft quorum meets (`3f3afe19`) | New, and eases nothing. It asks less than its name: with a timeout of 2 s it allows 55. So it catches the stall of a minute, and would miss a shorter one |
 | A majority other than the one that accepted ends a step (`543e78b0`) | New, and eases nothing |

@@ -63,7 +63,7 @@ def test_sites_whose_values_differ_are_told(sites, kind):
 
 
 def loading_badly(rank):
-    Trainer().join(3, held=Forgetful(PAIRS["set"][rank.site == "north"])).train(2)
+    Trainer().join(2, held=Forgetful(PAIRS["set"][rank.site == "north"])).train(2)
 
 
 def test_a_site_that_does_not_load_its_set_stops(sites):

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -38,5 +41,38 @@ func TestARelayThatIsSentAnOlderListStillRefusesTheKeyAfterARestart(t *testing.T
 		})
 		stop()
 		e.must(os.WriteFile(list, older, 0o600))
+	}
+}
+
+func TestARelaySavesARevocationAsItLearnsItAndBeforeItStops(t *testing.T) {
+	for _, when := range []string{"running", "stopping", "draining"} {
+		t.Run(when, func(t *testing.T) {
+			e := newEstate(t)
+			r := &Relay{node: e.load("relay-a-0"), log: slog.New(slog.DiscardHandler)}
+			e.revoke(e.load("host-a-0").Identity, "relay-a-1")
+			lists := e.load("relay-a-1").Credentials.AllRevocations()
+			synctest.Test(t, func(t *testing.T) { // so no tick comes
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				stop := r.rememberRevocations(ctx)
+				defer stop()
+				if when == "draining" { // its connections end with ctx, and may learn until they have
+					cancel()
+				}
+				synctest.Wait()
+				if err := r.node.Credentials.LearnRevocations(lists); err != nil {
+					t.Fatal(err)
+				}
+				if when == "running" {
+					synctest.Wait()
+				} else {
+					stop()
+				}
+				kept, err := os.ReadFile(filepath.Join(filepath.Dir(r.node.RunsFile()), "relay-a-0-revoked.pem"))
+				if !bytes.Equal(kept, lists) {
+					t.Errorf("it has saved %q: %v", kept, err)
+				}
+			})
+		})
 	}
 }

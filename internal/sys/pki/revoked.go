@@ -22,6 +22,7 @@ type revoked struct {
 	keys   map[string]bool
 	digest string
 	guards map[*guard]bool
+	news   chan struct{} // nil unless somebody waits
 }
 
 // guard ends a connection when its peer is revoked.
@@ -45,6 +46,10 @@ func (r *revoked) add(next *Revocations) bool {
 		hash := sha256.Sum256([]byte(strings.Join(slices.Sorted(maps.Keys(r.keys)), " ")))
 		r.digest = fmt.Sprintf("%x", hash[:16])
 		doomed = slices.DeleteFunc(slices.Collect(maps.Keys(r.guards)), func(g *guard) bool { return !next.Has(g.peer) })
+		if r.news != nil {
+			close(r.news)
+			r.news = nil
+		}
 	}
 	r.mu.Unlock()
 	for _, g := range doomed {
@@ -100,6 +105,17 @@ func (c *Credentials) RevocationsDigest() string {
 	c.revoked.mu.Lock()
 	defer c.revoked.mu.Unlock()
 	return c.revoked.digest
+}
+
+// NextRevocation returns a channel that is closed once the node refuses a key that it does not refuse now.
+func (c *Credentials) NextRevocation() <-chan struct{} {
+	r := &c.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.news == nil {
+		r.news = make(chan struct{})
+	}
+	return r.news
 }
 
 // AllRevocations returns, for a peer's LearnRevocations, signed lists that hold every key that the node refuses.

@@ -37,6 +37,11 @@ func (n *Node) RunsFile() string { return n.stateFile(".db") }
 // SyncRevocations takes in the lists in a relay's state directory, and leaves there all that it then knows to be revoked.
 func (n *Node) SyncRevocations() error {
 	path := n.stateFile("-" + revocationsName)
+	unread := n.learnSetAside(path)
+	return errors.Join(unread, n.syncMainList(path))
+}
+
+func (n *Node) syncMainList(path string) error {
 	kept, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -45,9 +50,6 @@ func (n *Node) SyncRevocations() error {
 		return nil
 	}
 	foreign := n.Credentials.LearnRevocations(kept) != nil
-	if err := n.learnSetAside(path); err != nil {
-		return err
-	}
 	all := n.Credentials.AllRevocations()
 	if len(all) == 0 {
 		return nil
@@ -71,17 +73,16 @@ func (n *Node) learnSetAside(path string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	var unread error
 	for _, entry := range entries {
 		if !strings.HasPrefix(entry.Name(), name+".") {
 			continue
 		}
 		lists, err := os.ReadFile(filepath.Join(folder, entry.Name()))
-		if err != nil {
-			return err
-		}
+		unread = errors.Join(unread, err)
 		_ = n.Credentials.LearnRevocations(lists) // another authority's are of no use
 	}
-	return nil
+	return unread
 }
 
 func (n *Node) stateFile(suffix string) string {

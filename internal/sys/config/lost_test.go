@@ -134,3 +134,25 @@ func TestASiteDoesNotTakeTheIDOfOneThatRunningNodesKnow(t *testing.T) {
 	changed.Sites[1].Name, changed.Sites[1].ID, changed.Caps = "south", new(1), nil
 	wantError(t, Init(changed, s.dir), "south", "west")
 }
+
+func TestADamagedListIsNotPassedOverForBeingLikeAnotherFile(t *testing.T) {
+	for name, text := range map[string]func(s *Store) []byte{
+		"empty":          func(*Store) []byte { return nil },
+		"a cluster file": func(s *Store) []byte { return s.clusterYAML },
+		"a stray folder's": func(s *Store) []byte {
+			cut, stray := s.revoked.PEM()[:100], filepath.Join(s.dir, "a-stray")
+			check(t, errors.Join(os.Mkdir(stray, 0o700), os.WriteFile(filepath.Join(stray, revocationsName), cut, publicMode)))
+			return cut
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := testStore(t)
+			path := s.nodePath(eastRelay, revocationsName)
+			check(t, os.WriteFile(path, text(s), publicMode))
+			_, err := OpenStore(s.dir)
+			wantError(t, err, path)
+			check(t, os.Remove(path)) // as the error advises
+			must(OpenStore(s.dir))
+		})
+	}
+}

@@ -1,8 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,44 +21,38 @@ func (s *Store) learnFromFolders() error {
 		return err
 	}
 	s.found = map[pki.Identity]*x509.Certificate{}
-	seen := map[string]bool{} // nearly all copies are alike
+	flaws, clusters := map[string]error{}, map[string]bool{} // by a file's text: nearly all copies are alike
 	for _, entry := range entries {
-		read := func(name string) (data []byte, unseen bool) {
-			data, _ = os.ReadFile(filepath.Join(s.dir, entry.Name(), name)) // what cannot be read teaches nothing
-			unseen, seen[string(data)] = !seen[string(data)], true
-			return data, unseen
-		}
-		data, unseen := read(revocationsName)
-		if unseen {
-			err = s.learnRevocations(data)
+		folder := filepath.Join(s.dir, entry.Name())
+		list, unread := os.ReadFile(filepath.Join(folder, revocationsName))
+		if _, seen := flaws[string(list)]; !seen {
+			flaws[string(list)], err = s.learnRevocations(list)
 		}
 		if err != nil {
 			return err
 		}
-		list := data
-		data, _ = read(certificateName)
-		if !s.learnCertificate(entry.Name(), data) {
+		cert, _ := os.ReadFile(filepath.Join(folder, certificateName)) // what cannot be read teaches nothing
+		if !s.learnCertificate(entry.Name(), cert) {
 			continue // it is no node of this cluster
 		}
-		if unseen && list != nil {
-			_, err = s.authority.ParseRevocations(list)
+		if flaw := cmp.Or(unread, flaws[string(list)]); flaw != nil && !errors.Is(flaw, fs.ErrNotExist) { // it may have been meant to tell of a revocation
+			return fmt.Errorf("%s: %w; copy it again from a running node, or delete it", filepath.Join(folder, revocationsName), flaw)
 		}
-		if err != nil { // it may have been meant to tell of a revocation
-			return fmt.Errorf("%s: %w; copy it again from a running node, or delete it", filepath.Join(s.dir, entry.Name(), revocationsName), err)
-		}
-		data, unseen = read(clusterName)
-		if unseen {
+		if data, _ := os.ReadFile(filepath.Join(folder, clusterName)); !clusters[string(data)] {
+			clusters[string(data)] = true
 			s.learnCluster(data)
 		}
 	}
 	return nil
 }
 
-func (s *Store) learnRevocations(data []byte) (err error) {
-	if list, bad := s.authority.ParseRevocations(data); bad == nil {
+// learnRevocations takes in a file's lists, unless it has a flaw.
+func (s *Store) learnRevocations(data []byte) (flaw, err error) {
+	list, flaw := s.authority.ParseRevocations(data)
+	if flaw == nil {
 		s.revoked, err = s.authority.Merge(s.revoked, list, time.Now())
 	}
-	return err
+	return flaw, err
 }
 
 func (s *Store) learnCertificate(folder string, data []byte) bool {

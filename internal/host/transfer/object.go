@@ -44,7 +44,7 @@ type Storage interface {
 	io.WriterAt
 }
 
-// Object is one host's copy of a blob that its origin sends to many. Receivers pass on each piece as soon as they have it.
+// Object is one host's copy of a blob that its origin sends to many. Receivers pass on each piece as soon as it has come.
 //
 // The origin reads nothing ahead. It sends each piece once, to whoever asks first, and hashes it as it goes. Only then
 // has it a digest, and takes requests for particular pieces. So its links carry nothing twice while anything is new.
@@ -101,12 +101,13 @@ func (s *Service) Receive(now time.Time, id uint64, into Storage, size int, orig
 	o.unread = o.pieces
 	d := &Download{service: s, name: o.name, object: o, owed: map[int]debt{}}
 	d.Peers, d.Ended = func() []mesh.Host { return o.peers }, func() {}
-	o.receiver = &receiver{download: d, writer: into, origin: origin, resumed: len(kept) > 0, progressed: now,
+	o.receiver = &receiver{download: d, writer: into, origin: origin, keptCount: len(kept), progressed: now,
 		rand: rand.New(rand.NewPCG(id, uint64(self.Site)<<16|uint64(self.ID)))}
 	for _, p := range kept {
 		i := p.Offset / wire.ChunkSize
 		d.came.add(i)
 		o.taken.add(i)
+		o.kept.add(i)
 		o.hold(now, i, p.Hash)
 	}
 	for _, h := range slices.Concat([]mesh.Host{origin}, others) {
@@ -261,7 +262,8 @@ func (o *Object) tell(now time.Time) {
 			}
 			for range min(len(l.untold.words), newsWords) {
 				w := l.untold.take(0)
-				news.body = wire.AppendU64s(binary.BigEndian.AppendUint32(news.body, uint32(w)), o.held.word(w), o.taken.word(w))
+				kept := o.kept.word(w)
+				news.body = wire.AppendU64s(binary.BigEndian.AppendUint32(news.body, uint32(w)), o.held.word(w)&^kept, o.taken.word(w)&^kept)
 			}
 			o.service.upload(now, l.host, news, nil).news = l
 			l.due, l.unheard = false, l.unheard+1

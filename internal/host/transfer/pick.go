@@ -36,7 +36,8 @@ type receiver struct {
 	origin     mesh.Host
 	peers      []mesh.Host
 	rand       *rand.Rand
-	resumed    bool   // so a piece that is fresh to the origin may be old here
+	kept       bitset // from an earlier try. They may be of another version, so no peer hears of them until the object is whole
+	keptCount  int    // if there are any, a piece that is fresh to the origin may be old here
 	taken      bitset // the pieces that have come, or are owed
 	writing    int
 	progressed time.Time // when a piece last came
@@ -44,7 +45,7 @@ type receiver struct {
 	// The receivers of one site take turns at runs of pieces, so that each crosses to it once.
 	turn, turns int
 	marked      time.Time
-	marks       [2]int // pieces held one and two sourceWindows ago. A neighbour with fewer has fallen behind
+	marks       [2]int // pieces fetched by one and two sourceWindows ago. A neighbour with fewer has fallen behind
 	selfish     bool   // waiting for neighbours has led nowhere
 }
 
@@ -152,7 +153,7 @@ func (o *Object) askMore(now time.Time, h *holder) bool {
 		return false
 	}
 	o.reopen()
-	if s.host == o.origin && h.answer != kindHave && !o.resumed {
+	if s.host == o.origin && h.answer != kindHave && o.keptCount == 0 {
 		ask.manner = fresh
 	} else {
 		ask.first, ask.count = o.pick(h, ask.count)
@@ -243,7 +244,7 @@ func (o *Object) review(now time.Time) {
 		d.forgive(func(owed debt) bool { return now.Sub(owed.since) > overdue+3*o.link(owed.by.host).RTT })
 	}
 	if now.Sub(o.marked) >= sourceWindow {
-		o.marked, o.marks = now, [2]int{o.sum.pieces, o.marks[0]}
+		o.marked, o.marks = now, [2]int{o.sum.pieces - o.keptCount, o.marks[0]}
 	}
 	turn, turns := 0, 1
 	for _, h := range d.holders {

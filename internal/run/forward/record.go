@@ -19,7 +19,7 @@ func sendRecords(stream io.Writer, src io.Reader) error {
 		n, readErr := src.Read(buffer[lengthSize:])
 		if n > 0 {
 			binary.BigEndian.PutUint32(buffer, uint32(n))
-			if _, err := stream.Write(buffer[:lengthSize+n]); err != nil {
+			if _, err := stream.Write(buffer[:lengthSize+n]); err != nil && readErr != errStopping { // which breaks only this direction
 				return err
 			}
 		}

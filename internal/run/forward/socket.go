@@ -43,6 +43,9 @@ type socket struct {
 	writing sync.Mutex // held for each Write, which must have a deadline
 	cut     error      // a failure that a write was told of in the reader's place
 
+	reading sync.Mutex // held for each take
+	taken   uint64     // bytes that the kernel has given
+
 	unwritable atomic.Bool
 	unreadable atomic.Bool
 	forsaken   atomic.Bool // a stopping forwarder, at either end, has found it open, and carries no more of it
@@ -88,7 +91,7 @@ func (s *socket) rescueAt(now time.Time, orphaned func(*net.TCPConn) (is, known 
 	case closed && s.allRescued.Load() >= mostRescued:
 		s.stranded = true
 	case closed:
-		s.keep(s.TCPConn)
+		s.keep(readerFunc(s.take))
 	case !known:
 		s.sip(now)
 	}
@@ -103,7 +106,7 @@ func (s *socket) sip(now time.Time) {
 		return
 	}
 	s.blocked = now
-	some := io.LimitReader(s.TCPConn, int64(min(s.unread(), max(s.unread()/4, copyBuffer))))
+	some := io.LimitReader(readerFunc(s.take), int64(min(s.unread(), max(s.unread()/4, copyBuffer))))
 	s.keep(readerFunc(func(p []byte) (int, error) {
 		n, err := some.Read(p)
 		if err == io.EOF { // the limit's, and not the program's
@@ -157,13 +160,22 @@ func (s *socket) read(p []byte) (int, error) {
 	return s.readKernel(p)
 }
 
+// take is the only way in which the connection is read, so that endCame can count.
+func (s *socket) take(p []byte) (int, error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	n, err := s.TCPConn.Read(p)
+	s.taken += uint64(n)
+	return n, err
+}
+
 func (s *socket) readKernel(p []byte) (int, error) {
 	began, empty := time.Now(), false
 	if s.draining.Load() {
 		empty = s.unread() == 0 && s.open()
 		s.SetReadDeadline(began.Add(lookEvery))
 	}
-	n, err := s.TCPConn.Read(p)
+	n, err := s.take(p)
 	if s.draining.Load() {
 		s.drained += n
 	}
@@ -209,9 +221,19 @@ func (s *socket) open() bool {
 	return state == unix.BPF_TCP_ESTABLISHED || state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_FIN_WAIT2
 }
 
-// halfClosed reports whether the program's end has come, and it has been sent none. Any goroutine may ask.
-func (s *socket) halfClosed() bool {
-	return rawio.TCPInfo(s.TCPConn).State == unix.BPF_TCP_CLOSE_WAIT
+// endCame reports whether the program has cleanly ended what it writes, even if that end still waits
+// in its own kernel, or a reset has followed it. Any goroutine may ask, and it takes no report from the kernel.
+func (s *socket) endCame() bool {
+	// In this order, or an end that came between the two looks would be missed.
+	if program, known := lookUp(s.TCPConn); known && program.closing() {
+		return true
+	}
+	if s.open() {
+		return false
+	}
+	s.reading.Lock() // no read waits any more
+	defer s.reading.Unlock()
+	return rawio.TCPInfo(s.TCPConn).Bytes_received > s.taken+uint64(s.unread()) // the kernel counts an end as a byte
 }
 
 // readAhead drains the socket into memory, and returns how its data ends. A program's end may be waiting behind
@@ -259,6 +281,9 @@ func (s *socket) leftCleanly() bool {
 
 // orphaned reports whether the program is known to have closed with data unsent.
 func (s *socket) orphaned() bool {
+	if s.elsewhere {
+		return false
+	}
 	is, _ := orphaned(s.TCPConn)
 	return is
 }

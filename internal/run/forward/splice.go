@@ -53,6 +53,9 @@ type splice struct {
 	beginDiscard func()        // see unblock
 	discarded    int64         // bytes
 	withheld     int64         // bytes; see pass
+	orphan       bool          // pass has found that the program closed with data unsent
+	gaveEnd      bool          // the program has been given the other's clean end
+	uncarried    bool          // the stream did not take something that was read from the program
 	refused      error         // why the stream took no more of what the program writes
 	seekEnd      func()        // makes the inbox look ahead
 
@@ -93,8 +96,8 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 		tcp.SetLinger(-1) // a clean end, even if this process dies now
 	}
 	s.flush()
-	halfClosed := program.halfClosed() // send may not have read as far as that end, and now never will
-	ended := !program.open()
+	cutShort := s.stopping() && (s.orphan || program.endCame()) // send may not have read as far as that end, and now never will
+	ended, unread := !program.open(), program.unread()
 	tcp.Close()
 	sending.Wait()
 	err = cmp.Or(err, s.refused)
@@ -105,16 +108,32 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 	if s.withheld > 0 && err == nil && !program.calls { // likewise, of the far program
 		lose(errDropped)
 	}
-	if err != nil && halfClosed && program.wrote && !s.programEnded.Load() && finishing.Err() != nil {
-		lose(err)
+	if cutShort && !s.programEnded.Load() && s.owes(unread) {
+		lose(cmp.Or(err, errDropped))
 	}
 	return err
+}
+
+// owes reports whether data is lost with a program's clean end, if a stop kept that from the stream. It goes by what
+// is left once the connection is closed, and not by how that came about. unread is what the kernel still held.
+func (s *splice) owes(unread int) bool {
+	left := s.uncarried || s.discarded > 0 || s.socket.early.Len()+unread > 0
+	if s.socket.calls && left {
+		return true
+	}
+	// What the stream took may not have arrived either. But once the other program has ended, this is a client
+	// that has had its answer, or a destination whose client waits for one and sees the reset.
+	return s.finishing.Err() != nil && !s.gaveEnd && (left || s.socket.wrote)
 }
 
 // send carries what the program writes, and closes the stream once the program can take no more.
 func (s *splice) send() {
 	stream := patientWriter{s.stream, s.ctx, s.whileBlocked}
-	err := sendRecords(stream, s.socket)
+	err := sendRecords(writerFunc(func(p []byte) (int, error) {
+		n, err := stream.Write(p)
+		s.uncarried = err != nil
+		return n, err
+	}), s.socket)
 	left := s.socket.unreadable.Load() && !errors.Is(err, net.ErrClosed) // it was not cut from this side
 	if err != nil && s.socket.cutMayLose(s.finishing, left) {
 		s.lose(errUnsure)
@@ -235,7 +254,7 @@ func (s *splice) discard() {
 	for err := error(nil); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
 		s.socket.SetReadDeadline(time.Time{})
 		var n int64
-		n, err = io.CopyN(io.Discard, s.socket.TCPConn, copyBuffer)
+		n, err = io.CopyN(io.Discard, readerFunc(s.socket.take), copyBuffer)
 		s.discarded += n
 		if s.discarded > mostDiscarded {
 			if s.ctx.Err() == nil {
@@ -258,16 +277,16 @@ func (s *splice) receive() error {
 		close(s.received)
 		return context.Cause(s.ctx)
 	}
-	_ = s.socket.CloseWrite() // if this program is gone, send finds out how it went
+	s.gaveEnd = s.socket.CloseWrite() == nil // if this program is gone, send finds out how it went
 	close(s.received)
 	_, _ = s.inbox.Read(make([]byte, 1)) // until either end closes it
 	return context.Cause(s.ctx)
 }
 
 // pass writes to the program. Once the forwarder is finishing, what comes for one that has ended and gone is dropped, and breaks nothing:
-// the other program is still owed what it wrote. Nor is a closed socket written to while its kernel holds some of that, which would be discarded.
+// the other program is still owed what it wrote.
 func (s *splice) pass(p []byte) (n int, err error) {
-	if s.withheld == 0 && (s.finishing.Err() == nil || !s.socket.orphaned()) {
+	if s.withheld == 0 && s.awaitUnsent() {
 		n, err = patientWriter{s.socket, s.ctx, func() error {
 			s.unblock()
 			s.inbox.lookAhead()
@@ -283,6 +302,22 @@ func (s *splice) pass(p []byte) (n int, err error) {
 		return n, errUnread
 	}
 	return len(p), nil
+}
+
+// awaitUnsent waits until send has taken what a closed program's kernel holds, which a write would make it discard.
+// It reports whether to write. A forwarder that is finishing does not wait, and does not write.
+func (s *splice) awaitUnsent() bool {
+	for wait := time.Millisecond; s.socket.orphaned(); wait = min(2*wait, lookEvery/10) {
+		s.orphan = true
+		if s.finishing.Err() != nil {
+			return false
+		}
+		if s.ctx.Err() != nil || s.socket.forsaken.Load() { // nothing more will be carried
+			break
+		}
+		time.Sleep(wait)
+	}
+	return true
 }
 
 // giveUp is for when a program that is still there will not get the rest. If that had a clean end behind it, its writer cannot be told.

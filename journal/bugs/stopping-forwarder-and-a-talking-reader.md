@@ -12,9 +12,10 @@
 - **Considered, and not built:** Waiting for the reader when neither forwarder is stopping. A program that writes to one that has gone and never reads would then not be reset, as it is in TCP.
 - **Cost:** A forwarder that reset such a program, with a cleanly ended upload unread, now exits with an error where it exited with 0. `TestAWriterThatNeverReadsIsResetOnceTheOtherSideHasGone` had asked for that 0, and now asks for the error.
   Such a connection may take 64 MiB for some seconds, and on a slow link its reset comes up to 20 s later. A stopping forwarder asks the kernel one question for each write to a program.
-- **As in TCP:** While its own forwarder is running, a closed program's kernel still discards its unsent data if the other writes in the half second before that is taken into memory. The other gets a reset, and no forwarder sees a clean end.
+- **As in TCP:** A closed program's kernel discards its unsent data if the other writes. The forwarder [now holds that write back](slow-link-is-never-rescued.md), but cannot see the close of a program on another machine.
+  Nor can it help one that closes with data unread. Both look like a program that resets its connection on purpose. The other gets a reset, and no forwarder sees a clean end.
 - **Test:** `internal/run/forward/talking_test.go`, in both directions, with the rest in each of the three places where it can wait.
-  `TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported` shows the kernel's drop, and is expected to fail. It takes up to ten connections, since the forwarder may look just between the close and the write.
+  `TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported` shows the kernel's drop for a program on another machine, and is expected to fail. It takes up to ten connections, since the forwarder may look just between the close and the write.
 
 ## A far forwarder that is killed with acknowledged data
 

@@ -32,6 +32,7 @@ var (
 	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
 	errStranded = errors.New("its program had closed, and the memory for such data was full")
 	errDropped  = errors.New("its program wrote and closed after a forwarder had begun to stop")
+	errCutShort = errors.New("its program had ended, and a forwarder stopped before all that it wrote was carried")
 	errUnread   = errors.New("its program kept writing after a forwarder had begun to stop, and had not read what the other wrote")
 	errSilent   = errors.New("the other host did not answer, and its program may have closed with data unsent")
 	errStalled  = errors.New("the last data of a broken connection was not read")
@@ -109,7 +110,7 @@ func (f *Forwarder) join(program *socket, stream *braid.Conn) error {
 		lose(errDropped)
 	}
 	if cutShort && !s.programEnded.Load() && s.owes(unread) {
-		lose(cmp.Or(err, errDropped))
+		lose(errCutShort)
 	}
 	return err
 }

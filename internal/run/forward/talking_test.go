@@ -77,7 +77,7 @@ func TestAClosedUploadThatItsReaderBreaksByWritingIsReportedLost(t *testing.T) {
 	})
 }
 
-// The upload has stalled, so the writer's kernel holds its end. The reader writes before that can be taken into memory.
+// The upload has stalled, so the writer's kernel holds its end. It is on another machine, so nothing shows that it has closed.
 func TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported(t *testing.T) {
 	known.Issue(t, "stopping-forwarder-and-a-talking-reader", "it was cut after .* and no forwarder says so")
 	for try := 0; try < 10 && !t.Failed(); try++ { // the forwarder may look just between the close and the write
@@ -87,6 +87,7 @@ func TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported(t *testing
 
 func closeAsTheReaderWrites(t *testing.T) {
 	writer, reader := connectionBehind(t, func(addr string) string { return addr })
+	writer.socket().elsewhere = true
 	reader.narrow()
 	size := 0
 	for n := 1; n > 0; size += n {

@@ -12,3 +12,8 @@
 - **Cost:** The late upload is reported, and not delivered. A client that writes during a stop and closes before its reset now makes the forwarder exit with an error, even if that was only a farewell.
 - **Left:** A program that both writes and closes in the instant between that look and the reset.
 - **Test:** `TestWhatEndsWhileAForwarderStopsInAnOutageIsDeliveredOrReported` and `TestAnEndIsKnownWhateverFollowsIt`. Without the fix, seven of the first one's eight uploads were lost in silence.
+
+## A program that is reset while it is open
+
+One of some 1,000 drawn endings cut a download with both exits 0, with the fix and without it. The client had half-closed, and the destination wrote 12 MB and stayed open for a second after its forwarder was stopped.
+By the code, it is reset after half a second, which it does not notice since it only closes. Its client gets a reset. That is what a stop does to an open connection, and it was left: an error there would fail the stop of any idle one.

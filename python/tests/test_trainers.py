@@ -156,3 +156,25 @@ optimizer.step()
 
 def test_a_world_of_one_site_is_refused(lab):
     run(lab, "-c", ALONE, layout={"east": [0], "west": [0]})
+
+
+BEFORE_A_QUORUM = """
+import accelerate, lightning, pytest, torch, braid.torch.torchft
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters())
+torch.distributed.init_process_group("gloo")
+optimizer.step()
+passes = accelerate.Accelerator(cpu=True).backward, lightning.Fabric(devices=1).backward
+for backward in passes:
+    pytest.raises(ValueError, backward, model(torch.ones(1))).match("by itself")
+pytest.raises(ValueError, optimizer.step).match("by itself")
+braid.torch.torchft.ProcessGroupBraid()
+for backward in passes:
+    backward(model(torch.ones(1)))
+optimizer.step()
+"""
+
+
+def test_torchft_may_train_before_its_first_quorum_but_not_without_its_group(lab):
+    run(lab, "-c", BEFORE_A_QUORUM, layout={"east": [0], "west": [0]})

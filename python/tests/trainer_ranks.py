@@ -137,8 +137,21 @@ def lightning():
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 0)
 
-    def new(steps):
-        return lightning.Trainer(strategy="ddp", devices=1, max_steps=steps, logger=False, enable_checkpointing=False)
+    class Exporting(BoringModel):
+        def on_train_end(self):
+            self.layer.bias.data += self.trainer.is_global_zero
+
+    class Export(lightning.Callback):
+        def on_train_end(self, trainer, module):
+            if trainer.is_global_zero:
+                module.half()
+
+    class Hide(lightning.Callback):
+        def on_train_end(self, trainer, module):
+            module.layer.bias.data.zero_()
+
+    def new(steps, *callbacks):
+        return lightning.Trainer(strategy="ddp", devices=1, max_steps=steps, callbacks=list(callbacks), logger=False, enable_checkpointing=False)
 
     dist.init_process_group("braid")
     (trainer := new(2)).fit(Still())
@@ -149,6 +162,10 @@ def lightning():
         new(4).fit(Still(), ckpt_path="../older" if IS_WEST else "../newer")
     with pytest.raises(braid.DivergedError, match="bias"):
         new(4).fit(Drifting())
+    new(4).fit(Exporting())
+    new(4, Export()).fit(BoringModel())
+    with pytest.raises(braid.DivergedError, match="bias"):
+        new(4, Hide()).fit(Drifting())
     dist.destroy_process_group()
     assert (trainer.is_global_zero, trainer.world_size) == (not IS_WEST, 2)
 

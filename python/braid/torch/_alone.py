@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import functools
 import os
-import sys
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import timedelta
@@ -24,14 +23,21 @@ from . import _compat
 
 _ALONE = (
     "BRAID_SITES names several sites, but the trainer's world lies in one, which would train by itself: "
-    'call torch.distributed.init_process_group("braid") first, or make Elastic or DiLoCo first, or unset BRAID_SITES'
+    'call torch.distributed.init_process_group("braid") first, or make Elastic, DiLoCo or ProcessGroupBraid first, or unset BRAID_SITES'
 )
 _OTHER_RANKS = timedelta(seconds=10)  # they may never come. If they come later, the last of them refuses
 _stepped = WeakIdKeyDictionary()  # optimizers
+_expects_others = False
+
+
+def expect_other_sites() -> None:
+    """For torchft, which may train before its first quorum, and so before any job has met another site."""
+    global _expects_others
+    _expects_others = True
 
 
 def _may_be_alone() -> bool:
-    return "," in os.environ.get("BRAID_SITES", "").strip(", ") and not LastingConnection.has_met_other_sites
+    return "," in os.environ.get("BRAID_SITES", "").strip(", ") and not (LastingConnection.has_met_other_sites or _expects_others)
 
 
 @functools.cache
@@ -62,13 +68,10 @@ def watch_new_optimizers() -> None:
 
 @functools.cache
 def _watch_steps() -> None:
-    """An optimizer's first step, or any at a rate of 0, may only make its state, for a checkpoint to fill.
-
-    torchft may train before it has a group.
-    """
+    """An optimizer's first step, or any at a rate of 0, may only make its state, for a checkpoint to fill."""
 
     def check(optimizer: Optimizer, *unused: Any) -> None:
-        if optimizer in _stepped and dist.is_initialized() and "braid.torch.torchft" not in sys.modules:
+        if optimizer in _stepped and dist.is_initialized():
             if _may_be_alone() and any(group.get("lr") != 0 for group in optimizer.param_groups):  # last, as it may be on a GPU
                 refuse_to_train_alone()
 

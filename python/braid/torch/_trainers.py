@@ -34,6 +34,7 @@ def guard_all() -> None:
     trainers.WhenImported("megatron.core.distributed.distributed_data_parallel", _guard_megatron)
     for package in "lightning.pytorch", "pytorch_lightning":
         trainers.WhenImported(f"{package}.strategies", _guard_lightning)
+        trainers.WhenImported(f"{package}.loops", _guard_lightnings_end)
     for package in "lightning.fabric", "lightning_fabric":
         trainers.WhenImported(f"{package}.fabric", _guard_fabric)
 
@@ -152,7 +153,11 @@ def _guard_lightning(strategies: Any) -> None:
         _compare(dist.group.WORLD, lambda: [("the trainer's global_step", strategy.lightning_module.global_step)])
 
     wrap(strategies.Strategy, "on_train_start", _first(begin))
-    wrap(strategies.Strategy, "on_train_end", _first(lambda strategy: _compare_ddp(strategy.model)))
+
+
+def _guard_lightnings_end(loops: Any) -> None:
+    """Before the script's on_train_end, in which one rank may load or cast the model to export it."""
+    trainers.around_lightnings_end(loops, _first(lambda loop: _compare_ddp(loop.trainer.strategy.model)))
 
 
 def _state_of_engine(engine: Any) -> Named:

@@ -16,6 +16,7 @@ from torchft.work import _DummyWork
 from .._connection import LOOK_EVERY
 from ..errors import AgentError, BraidError
 from ..job import locate
+from ._alone import expect_other_sites
 from ._compat.autograd import after_backward, in_backward
 from ._layout import Layout, log
 from ._steps._tries import Script
@@ -61,6 +62,7 @@ class ProcessGroupBraid(ProcessGroupWrapper):
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout)
+        expect_other_sites()
         self._aborted: Exception | None = None
         self._unjoined: Exception | None = None  # why this quorum has no job
         self._next_limit = 0.0  # seconds for the replicas to meet, if the last quorum's have not

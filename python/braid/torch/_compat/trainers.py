@@ -124,6 +124,10 @@ def around_deepspeeds_updates(engine: Any, around: Callable[..., None]) -> None:
     wrap(engine, "_take_model_step", around)
 
 
+def around_lightnings_end(loops: Any, around: Callable[..., None]) -> None:
+    wrap(getattr(loops, "_FitLoop", None) or loops.FitLoop, "on_run_end", around)  # which was public before 2.0
+
+
 def _refuse_saving_processes(executor: Any) -> None:
     def start(theirs: Callable[..., None], info: Any, process_group: Any = None) -> None:
         if is_launched_apart(process_group or dist.group.WORLD):

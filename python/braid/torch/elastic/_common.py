@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -105,6 +106,7 @@ class Common:
         self.fixed, self.unsaved = Fixed(model), Unsaved([model])
         self.early_end: tuple[int, int] | None = None
         self.freezes = Freezes(self._trained, self.weights)
+        self._first_states: dict[str, Any] = {}  # what the outer optimizer was made with, by weight. Most begin with nothing
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -156,13 +158,21 @@ class Common:
         """Whether that part of the job's state is a parameter of which there is no copy."""
         return leaf.removeprefix("common.tensors.") in self._frozen
 
-    def before_step(self, outer: torch.optim.Optimizer, make: Outer, names: Iterable[str]) -> None:
+    def make_outer(self, make: Outer) -> torch.optim.Optimizer:
+        """Only once, since the script may keep it."""
+        outer = make(list(self.weights.values()))
+        for name, weight in self.weights.items():
+            self._first_states[name] = copy.deepcopy(outer.state.get(weight, {}))
+            weight.grad = torch.zeros_like(weight)
+        outer.step()  # which gives it a state: a distributed checkpoint loads only what is there already
+        outer.zero_grad()
+        return outer
+
+    def before_step(self, outer: torch.optim.Optimizer, names: Iterable[str]) -> None:
         """Until a weight's first step, its state only holds a place. Adam would count the step that made that."""
-        if first := self.unstepped.intersection(names):
-            new = make(list(self.weights.values()))
-            for weight in [self.weights[name] for name in first]:
-                outer.state[weight] = new.state[weight]
-            self.unstepped -= first
+        for name in self.unstepped.intersection(names):
+            outer.state[self.weights[name]] = copy.deepcopy(self._first_states[name])
+            self.unstepped.remove(name)
 
 
 class Exchange:
@@ -207,7 +217,7 @@ class Exchange:
         yield _collectives.all_reduce([self._maxima], "max")
 
     @torch.no_grad()
-    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float, has_trained: bool, just_synced: list[str]) -> None:
+    def apply(self, outer: torch.optim.Optimizer, keep: float, has_trained: bool, just_synced: list[str]) -> None:
         """After the commit the model goes to the new common weights, but for a share of its own to ``keep``.
 
         Weights that were ``just_synced`` are only averaged: a second outer step would be all momentum.
@@ -227,7 +237,7 @@ class Exchange:
             if needs[name] != LEAVE:
                 local(common.weights[name]).sub_(move)
         if moves:
-            common.before_step(outer, make, moves)
+            common.before_step(outer, moves)
             for name, move in moves.items():
                 common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
                 local(gradient).copy_(move.view(local(gradient).shape))

@@ -13,9 +13,8 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 
 from ...errors import BraidError
+from ._rates import rates_of
 from ._schedulers import Schedulers
-
-_SCHEDULED = "lr", "momentum", "betas"  # what schedulers set in an optimizer's groups
 
 
 class Progress:
@@ -46,8 +45,7 @@ class Progress:
     def save_schedule(self) -> None:
         """Keep it as it is now, since a scheduler cannot step backwards."""
         if self._schedule is not None:
-            rates = [{key: group[key] for key in _SCHEDULED if key in group} for group in self._schedule.optimizer.param_groups]
-            self._saved[self.next] = copy.deepcopy((self._schedule.state_dict(), rates))
+            self._saved[self.next] = copy.deepcopy(self._schedule.state_dict()), rates_of(self._schedule.optimizer)
 
     def train_to(self, end: int, start: int) -> Iterator[int]:
         """In the round that begins at ``start``."""
@@ -55,7 +53,7 @@ class Progress:
             iteration, began = self.next, time.monotonic()
             self.since = self.since if self.has_trained else iteration
             self.next, self.has_trained = iteration + 1, True
-            self.others.begins_round = iteration == start
+            self.others.begin_iteration(iteration == start)
             yield iteration
             if not self.has_stopped:  # or else it may have been cut short
                 self._seconds.append(time.monotonic() - began)

@@ -35,6 +35,7 @@ _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nest
 _DELAY = 5  # iterations
 # A checkpoint's "unstepped" may end with these and their numbers. With keys for them, dcp.load() would refuse older checkpoints.
 _STEPS = "\n\nschedulers' steps: "
+_LAG = "\n\ntheir lag: "
 _SINCE = "\n\ntrained since: "
 _JUMPED = "\n\njumped"
 _FROZEN = "\n\nfrozen weights: "
@@ -58,7 +59,7 @@ class DiLoCo:
         fragments: Into how many parts the weights are dealt. They are synced in turn, at even intervals.
         delay: For how many iterations training goes on while a fragment travels. Default: 5, or the interval if that is less.
         keep: The share of its own weights that a site keeps at a sync. With 0, and no delay, it is the original DiLoCo.
-        outer: Makes the outer optimizer of a list of tensors. Default: SGD with a rate of 0.7 and Nesterov's momentum of 0.9.
+        outer: Makes the outer optimizer of a list of tensors, once. Default: SGD with a rate of 0.7 and Nesterov's momentum of 0.9.
         schedule: The script's scheduler, if it steps one in each iteration. It is also stepped for those that this site misses.
         options: For braid.join(), such as a ``codec``.
 
@@ -95,11 +96,7 @@ class DiLoCo:
         if (options or {}).get("error_feedback"):
             raise ValueError("error_feedback would add one fragment's rounding to the next one's weights: leave it out")
         self._progress = Progress(model, schedule, interval)
-        self._outer, self._make_outer = outer(list(common.weights.values())), outer
-        for weight in common.weights.values():
-            weight.grad = torch.zeros_like(weight)
-        self._outer.step()  # which gives it a state: a distributed checkpoint loads only what is there already
-        self._outer.zero_grad()
+        self._outer = common.make_outer(outer)
         common.take_model()
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
@@ -148,6 +145,8 @@ class DiLoCo:
         common = {"common": shared, "outer": self._outer.state_dict(), "round": self._rounds.number}
         if (steps := self._progress.others.for_checkpoint()) is not None:
             shared["unstepped"] += f"{_STEPS}{steps}"
+            if (lag := self._progress.others.lag_for_checkpoint()) is not None:
+                shared["unstepped"] += f"{_LAG}{lag}"
         if self._progress.since:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
         if self._progress.others.needs_proof():
@@ -163,6 +162,7 @@ class DiLoCo:
         unstepped, _, letters = state["common"]["unstepped"].partition(_FROZEN)
         unstepped, jumped, _ = unstepped.partition(_JUMPED)
         unstepped, _, since = unstepped.partition(_SINCE)
+        unstepped, _, lag = unstepped.partition(_LAG)
         unstepped, _, steps = unstepped.partition(_STEPS)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
         self._outer.load_state_dict(state["outer"])
@@ -171,7 +171,7 @@ class DiLoCo:
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
         self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
         count = int(steps) if steps and self._progress.has_trained else None
-        self._progress.others.resume(self._common.iteration, count, bool(jumped))
+        self._progress.others.resume(self._common.iteration, count, bool(jumped), int(lag) if lag and count is not None else None)
         self._is_resumed, self._common.was_replaced = True, False
 
     def close(self, *, keep_own: bool = False) -> None:
@@ -263,7 +263,7 @@ class DiLoCo:
                 rounds.await_commit()
             if attempt.committed:
                 just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []
-                exchange.apply(self._outer, self._make_outer, self._keep, progress.has_trained, just_synced)
+                exchange.apply(self._outer, self._keep, progress.has_trained, just_synced)
                 common.iteration, rounds.members, exchange = end, attempt.members, None
                 if progress.has_stopped and progress.next < send_at and number != last:
                     self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")

@@ -1,0 +1,131 @@
+"""DiLoCo's optimizers step at the rates that the script means: the inner one just after a jump, and the outer one."""
+
+# ruff: noqa: F811 (the fixture is imported)
+
+import itertools
+
+import pytest
+import torch
+from conftest import PATIENT
+from sites import failed, sites  # noqa: F401
+from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, ExponentialLR, MultiStepLR
+
+import braid.torch
+from braid.torch.elastic._progress import Progress
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+
+ROUND, OPTIONS = 4, {"timeout": PATIENT, "patience": PATIENT}
+SCHEDULERS = {
+    "decay": lambda optimizer: ExponentialLR(optimizer, 0.5),
+    "far milestone": lambda optimizer: MultiStepLR(optimizer, [100]),
+    "restarts": lambda optimizer: CosineAnnealingWarmRestarts(optimizer, 3),
+}
+ORDERS = {"before": (0, None), "after": (None, 1), "after, late": (None, 0), "both": (0, 1)}  # the iteration it is levelled with
+
+
+class Site:
+    def __init__(self, kind, order, epoch):
+        self.model, self._order, self._epoch, self.rates = torch.nn.Linear(1, 1), ORDERS[order], epoch, {}
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 1.0)
+        self.optimizer.step()
+        self.scheduler = SCHEDULERS[kind](self.optimizer)
+
+    def iterate(self, iteration, skips=False):
+        self._level(iteration, self._order[0])
+        if not skips:
+            self.optimizer.step()
+            self.rates[iteration] = self.optimizer.param_groups[0]["lr"]
+        self._level(iteration, self._order[1])
+
+    def _level(self, iteration, ahead):
+        while ahead is not None and self.scheduler.last_epoch < (iteration + ahead) // self._epoch:
+            self.scheduler.step()
+
+
+def after_a_jump(to, *script, skips=False):
+    """Whether the sync counts, and whether the site that jumped had the member's rates."""
+    both = Site(*script), Site(*script)
+    progresses = member, returning = [Progress(site.model, None, ROUND) for site in both]
+    for iteration in member.train_to(to, 0):
+        both[0].iterate(iteration)
+    returning.jump_to(to)
+    for site, progress in zip(both, progresses):
+        for iteration in progress.train_to(to + ROUND, to):
+            site.iterate(iteration, skips and progress is returning and iteration == to)
+        progress.others.note_send(True)
+    maxima = list(map(max, member.others.claim(), returning.others.claim()))
+    counts, reason = returning.others.judge(maxima)
+    assert member.others.judge(maxima) == (counts, "") and counts != bool(reason)
+    return counts, both[1].rates.items() <= both[0].rates.items()
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_a_sync_counts_only_if_the_first_iteration_after_a_jump_had_the_members_rate(order):
+    for case in itertools.product([4, 8], ["decay", "far milestone"], [order], [1, 3, 5]):
+        counts, is_right = after_a_jump(*case)
+        assert counts == is_right, case
+
+
+def test_a_rate_that_comes_round_to_the_first_hides_nothing():
+    assert after_a_jump(8, "restarts", "after", 3) == (False, False)
+
+
+def test_a_site_may_skip_its_first_step_as_after_an_overflow():
+    assert after_a_jump(8, "decay", "both", 3, skips=True) == (True, True)
+
+
+def resuming(rank, order):
+    """North has no checkpoint, and so jumps to iteration 8. The others resume amid that round, and their schedulers step in it."""
+    site, path = Site("decay", order, 3), rank.folder / f"{rank.site}.pt"
+    diloco = braid.torch.DiLoCo(site.model, min_sites=2, inner_steps=ROUND, delay=0, options=OPTIONS)
+    parts = diloco, site.optimizer, site.scheduler
+    for part, state in zip(parts, torch.load(path) if path.exists() else []):
+        part.load_state_dict(state)
+    for iteration in itertools.takewhile(lambda iteration: iteration < 16, diloco.iterations(20)):
+        site.iterate(iteration)
+        if iteration == 9 and rank.site != "north":
+            torch.save([part.state_dict() for part in parts], path)
+    diloco.close(keep_own=True)  # since the run's end would wait for north to return
+    return site.rates[15]
+
+
+@pytest.mark.parametrize("order", ["after", "both"])
+def test_a_site_that_levels_its_scheduler_too_late_stops(sites, order):
+    sites.launch(resuming, order=order)
+    rate = sites.result()
+    sites.job += "-next"
+    sites.launch(resuming, order=order)
+    assert sites.result("east", "west") == rate
+    assert sites.result("north") == rate if order == "both" else failed(sites.ends("north"), "BraidError", "before they were level")
+
+
+OUTERS = {
+    "SGD": lambda weights: torch.optim.SGD(weights, 1, momentum=0.5),
+    "Adam": lambda weights: torch.optim.Adam(weights, 1),
+    "Adagrad": lambda weights: torch.optim.Adagrad(weights, 1, lr_decay=0.5, initial_accumulator_value=3),  # made with a state
+}
+
+
+def scheduling_the_outer_rate(rank, kind):
+    model, made = torch.nn.ParameterList([torch.zeros(1, dtype=torch.float64)]), []
+
+    def make(weights):
+        made.append(OUTERS[kind](weights))
+        return made[-1]
+
+    diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=ROUND, delay=0, keep=0, outer=make, options=OPTIONS)
+    for iteration in diloco.iterations(3 * ROUND):
+        made[-1].param_groups[0]["lr"] = 0.5 ** (iteration // ROUND)
+        model[0].data += 1
+    return model[0].item()
+
+
+@pytest.mark.parametrize("kind", OUTERS)
+def test_a_script_may_keep_the_outer_optimizer_and_set_its_rate(sites, kind):
+    sites.launch(scheduling_the_outer_rate, kind=kind)
+    outer = OUTERS[kind]([weight := torch.zeros(1, dtype=torch.float64)])
+    for number in range(3):
+        outer.param_groups[0]["lr"], weight.grad = 0.5**number, torch.full_like(weight, -ROUND)
+        outer.step()
+    assert sites.result() == pytest.approx(weight.item())

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import gc
 import itertools
 
 import pytest
@@ -22,6 +23,14 @@ SCHEDULERS = {
     "restarts": lambda optimizer: CosineAnnealingWarmRestarts(optimizer, 3),
 }
 ORDERS = {"before": (0, None), "after": (None, 1), "after, late": (None, 0), "both": (0, 1)}  # the iteration it is levelled with
+
+
+@pytest.fixture(autouse=True)
+def short_searches():
+    """Each search for schedulers would go through all of pytest's objects."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
 
 
 class Site:
@@ -76,7 +85,7 @@ def test_a_site_may_skip_its_first_step_as_after_an_overflow():
 
 
 def resuming(rank, order):
-    """North has no checkpoint, and so jumps to iteration 8. The others resume amid that round, and their schedulers step in it."""
+    """North has no checkpoint, so it jumps to iteration 8. The others resume amid that round, in which schedulers step."""
     site, path = Site("decay", order, 3), rank.folder / f"{rank.site}.pt"
     diloco = braid.torch.DiLoCo(site.model, min_sites=2, inner_steps=ROUND, delay=0, options=OPTIONS)
     parts = diloco, site.optimizer, site.scheduler
@@ -97,7 +106,10 @@ def test_a_site_that_levels_its_scheduler_too_late_stops(sites, order):
     sites.job += "-next"
     sites.launch(resuming, order=order)
     assert sites.result("east", "west") == rate
-    assert sites.result("north") == rate if order == "both" else failed(sites.ends("north"), "BraidError", "before they were level")
+    if order == "both":
+        assert sites.result("north") == rate
+    else:
+        assert failed(sites.ends("north"), "BraidError", "before they were level")
 
 
 OUTERS = {

@@ -151,7 +151,8 @@ def lightning():
             module.layer.bias.data.zero_()
 
     def new(steps, *callbacks):
-        return lightning.Trainer(strategy="ddp", devices=1, max_steps=steps, callbacks=list(callbacks), logger=False, enable_checkpointing=False)
+        quiet = {"logger": False, "enable_checkpointing": False}
+        return lightning.Trainer(strategy="ddp", devices=1, max_steps=steps, callbacks=list(callbacks), **quiet)
 
     dist.init_process_group("braid")
     (trainer := new(2)).fit(Still())

@@ -23,7 +23,8 @@ from . import _compat
 
 _ALONE = (
     "BRAID_SITES names several sites, but the trainer's world lies in one, which would train by itself: "
-    'call torch.distributed.init_process_group("braid") first, or make Elastic, DiLoCo or ProcessGroupBraid first, or unset BRAID_SITES'
+    'call torch.distributed.init_process_group("braid") first, or make Elastic, DiLoCo or ProcessGroupBraid first, '
+    "or unset BRAID_SITES"
 )
 _OTHER_RANKS = timedelta(seconds=10)  # they may never come. If they come later, the last of them refuses
 _stepped = WeakIdKeyDictionary()  # optimizers

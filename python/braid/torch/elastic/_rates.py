@@ -54,5 +54,5 @@ class FirstSteps:
 
     def lag(self) -> int | None:
         """The most steps that one has taken since, if its rates have changed. None if no optimizer has stepped."""
-        seen = self._seen.values()
-        return max((abs(int(each.last_epoch) - at) * (rates != rates_of(each.optimizer)) for each, at, rates in seen), default=None)
+        lags = [abs(int(each.last_epoch) - at) * (rates != rates_of(each.optimizer)) for each, at, rates in self._seen.values()]
+        return max(lags, default=None)

@@ -132,8 +132,8 @@ class Schedulers:
             theirs = "its optimizer had stepped before they were level"
         return counts, (
             f"it has jumped to another iteration, its {names} had taken {self.sent} steps, and {theirs}. Give DiLoCo a scheduler "
-            "that steps in each iteration as schedule=, step any other until it is level with the iteration before the optimizer's step, "
-            "and launch this site again"
+            "that steps in each iteration as schedule=, step any other until it is level with the iteration "
+            "before the optimizer's step, and launch this site again"
         )
 
     def _count(self) -> int:

@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import enum
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -36,6 +36,9 @@ from ._objects import (
 from ._snapshots import Weights
 
 Tensor = torch.Tensor
+Entry = tuple[int, object]  # the id of a container, an object or a tensor, and a key in it
+
+_ABSENT = object()
 
 
 class Contents:
@@ -47,6 +50,8 @@ class Contents:
         self._outlines: dict[torch.nn.Module, object] = {}
         self._objects: list[tuple[object, dict[str, Any]]] = []
         self._watched: list[tuple[str, _Watched]] = []
+        self._tensors: dict[int, tuple[Tensor, Tensor, Tensor]] = {}  # by id: its shard, the memory of that, and a copy
+        self._containers: list[tuple[Any, list[Any]]] = []
         self._plain = PlainData()
         todo = [value for module in modules for value in self._save_module(module)]
         seen: set[int] = set()
@@ -58,15 +63,40 @@ class Contents:
 
     def lasting_change(self) -> str:
         """Something that has changed and cannot be put back, or ""."""
+        return self.lasting_change_of_modules() or next((name for _, name in self.changes_of_objects()), "")
+
+    def lasting_change_of_modules(self) -> str:
         for module, outline in self._outlines.items():
             if _modules.outline(module) != outline:
                 return f"the hooks, children or parameters of its {type(module).__name__}"
+        return next((name for name, tensor in self._watched if tensor.is_weight and tensor.has_changed()), "")
+
+    def changes_of_objects(self) -> Iterator[tuple[Entry, str]]:
+        """Of those that cannot go back, each with its name."""
         for owner, before in self._objects:
             now = attributes(owner)
             for name in before.keys() | now.keys():
                 if not _is_same(before.get(name), now.get(name)):
-                    return f"{type(owner).__name__}.{name}"
-        return next((name for name, tensor in self._watched if tensor.has_changed()), "")
+                    yield (id(owner), name), f"{type(owner).__name__}.{name}"
+        yield from ((tensor.entry, name) for name, tensor in self._watched if not tensor.is_weight and tensor.has_changed())
+
+    def changes(self) -> Iterator[Entry]:
+        """What put_back() would change in dicts of attributes, other containers and ordinary tensors."""
+        for container, items in self._containers:
+            if isinstance(container, dict):
+                before = dict(zip(items, items[len(items) // 2 :], strict=False))
+                yield from ((id(container), key) for key in differing(before, container))
+            elif not _holds(container, items):
+                yield id(container), None
+        for key, (shard, _, values) in self._tensors.items():
+            is_ordinary = is_plain(shard) and shard.layout == torch.strided and _has_memory(shard)
+            if is_ordinary and ((shard.dtype, shard.device) != (values.dtype, values.device) or not torch.equal(shard, values)):
+                yield key, None
+
+    @torch.no_grad()
+    def put_back_tensor(self, tensor: Tensor) -> None:
+        if id(tensor) in self._tensors:
+            _put_back_tensor(*self._tensors[id(tensor)])
 
     @torch.no_grad()
     def put_back(self) -> None:
@@ -93,7 +123,8 @@ class Contents:
         """Returns what it holds."""
         if isinstance(value, Tensor):
             if not isinstance(value, torch.nn.Parameter) and _has_memory(shard := local(value)):
-                self._undos.append(functools.partial(_put_back_tensor, shard, shard.data, shard.clone()))
+                saved = self._tensors[id(value)] = shard, shard.data, shard.clone()
+                self._undos.append(functools.partial(_put_back_tensor, *saved))
         elif isinstance(value, np.ndarray):
             if value.flags.writeable and not isinstance(value, np.memmap):
                 self._undos.append(functools.partial(np.copyto, value, value.copy()))
@@ -126,12 +157,14 @@ class Contents:
 
     def _save_attributes(self, owner: object) -> None:
         if hasattr(owner, "__dict__"):
-            self._undos.append(functools.partial(_refill_attributes, owner, items_of(vars(owner))))
+            self._containers.append((vars(owner), items := items_of(vars(owner))))
+            self._undos.append(functools.partial(_refill_attributes, owner, items))
         if slots_of(type(owner)):
             self._undos.append(functools.partial(put_back_slots, owner, in_slots(owner)))
 
     def _save_container(self, container: Any) -> None:
-        self._undos.append(functools.partial(_refill, container, items_of(container)))
+        self._containers.append((container, items := items_of(container)))
+        self._undos.append(functools.partial(_refill, container, items))
 
 
 class _Watched:
@@ -139,6 +172,7 @@ class _Watched:
 
     def __init__(self, tensor: Tensor) -> None:
         self._tensor, self._version = tensor, own_version_of(tensor)
+        self.entry, self.is_weight = (id(tensor), None), isinstance(tensor, torch.nn.Parameter)
         self._bits = Weights([tensor]) if isinstance(tensor, torch.nn.Parameter) and _has_memory(local(tensor)) else None
 
     def has_changed(self) -> bool:
@@ -151,10 +185,18 @@ def _is_same(a: Any, b: Any) -> bool:
     return a is b or (isinstance(a, SCALARS) and type(a) is type(b) and a == b)
 
 
+def differing(before: Mapping[Any, Any], now: Mapping[Any, Any]) -> list[object]:
+    return [key for key in {**before, **now} if not _is_same(before.get(key, _ABSENT), now.get(key, _ABSENT))]
+
+
+def _holds(container: Any, items: list[Any]) -> bool:
+    now = items_of(container)
+    return len(now) == len(items) and all(map(_is_same, now, items))
+
+
 def _refill(container: Any, items: list[Any]) -> None:
     """Only if it has changed, since it may be of a class that cannot."""
-    now = items_of(container)
-    if len(now) == len(items) and all(map(_is_same, now, items)):
+    if _holds(container, items):
         return
     container.clear()
     if isinstance(container, dict):

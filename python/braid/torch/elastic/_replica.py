@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import replace
-from typing import Any, Iterator, Mapping
+from typing import Any, Iterator, Literal, Mapping
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -16,22 +16,15 @@ from .._compat.fsdp import Unit
 from .._data import _collectives
 from .._data._staging import raw
 from .._models import fsdp
-from .._models._contents import Contents
 from .._models._forecast import Forecast
 from .._models._guard import digest
-from .._models._snapshots import Weights
 from .._steps.sync import Sync
-from ._trained import Trained
+from ._undo import Undo
 from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 
 MOST_SITES = 32
-_NOT_REPEATED = (
-    "a failed attempt changed a parameter, so all that it did to the state was undone, and the next has not changed it again: "
-    "do that in every attempt at the iteration, or only `if attempt.committed`"
-)
-_STEPS_AGAIN = "a failed attempt has changed an optimizer's state, and the next has taken that step again: step only `if attempt.committed`"
 
 
 def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
@@ -187,9 +180,8 @@ class Replica:
             parameter.register_hook(lambda gradient: self._refuse_old_gradients())
         self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
         unsharded = [parameter for module in self._modules if not Unit.all_of(module) for parameter in module.parameters()]
-        self._parameters = [*unsharded, *(parameter for unit in units for parameter in unit.parameters)]
-        self._contents, self._frozen = Contents(), Weights()  # as the attempt began
-        self._weights, self.unsaved = Trained([*self._parameters, *in_ddp], state), Unsaved(self._modules)
+        self.undo = Undo(self._modules, [*unsharded, *(parameter for unit in units for parameter in unit.parameters)], in_ddp, state)
+        self.unsaved = Unsaved(self._modules)
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._gradients = [Gradients(ddp, sync, f"model {number}", bool(units)) for number, ddp in enumerate(wrappers)]
         self._parts = [*self._gradients, *self._buffers]
@@ -208,22 +200,19 @@ class Replica:
         self._before_gradients = True
         for gradients in self._gradients:
             gradients.begin()
-        self._contents = Contents(m for module in self._modules for m in module.modules() if not isinstance(m, DistributedDataParallel))
-        self._frozen = Weights(parameter for parameter in self._parameters if not parameter.requires_grad)
-        self._weights.begin(place)
+        self.undo.begin(place)
 
     def enter(self) -> str:
         """The `with` block begins. Returns why the attempt must not, if there is a reason."""
-        if self._weights.steps_again():
-            return _STEPS_AGAIN
-        return "" if self._weights.enter() else _NOT_REPEATED
+        return self.undo.enter()
 
     def accept(self) -> str:
         """The step has committed. Returns why the attempt must not count, if there is a reason."""
-        return "" if self._weights.is_repeated() else _NOT_REPEATED
+        return self.undo.accept()
 
-    def end(self) -> None:
-        self._weights.end()
+    def end(self) -> str:
+        """The loop's body has ended. Returns why the site must not go on, if there is a reason."""
+        return self.undo.end()
 
     def _refuse_old_gradients(self) -> None:
         """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
@@ -236,7 +225,7 @@ class Replica:
                 "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
             )
         self._before_gradients, self._had_gradients = False, self.with_gradients()
-        self._weights.is_under_way = True
+        self.undo.trained.is_under_way = True
 
     def with_gradients(self) -> list[int]:
         """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
@@ -252,7 +241,7 @@ class Replica:
 
     def send(self) -> None:
         """Add to the backward pass's step what the sites must agree on besides the gradients."""
-        self._weights.look()
+        self.undo.look()
         for gradients in self._gradients:
             gradients.send()
         for buffers in self._buffers:
@@ -265,15 +254,13 @@ class Replica:
             part.apply()
         self._sent = False
 
-    def lasting_change(self) -> str:
-        """What the attempt has changed that cannot be put back, if anything."""
-        if change := self._weights.lasting_change():
-            return change
-        return "a frozen parameter" if self._frozen.differ() else self._contents.lasting_change()
-
-    def put_back(self) -> None:
-        """The step has failed: leave no trace of the iteration."""
+    def put_back(self, after: Literal["block", "body"]) -> str:
+        """The step has failed: leave no trace of the iteration. Returns what has changed and cannot be put back, if anything."""
         self._sent = False
-        self._contents.put_back()
-        self._weights.put_back()
+        change = self.undo.fail() if after == "block" else self.undo.put_back()
         self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)
+        return change
+
+    def lasting_change(self) -> str:
+        """What the failed block left changed and is so still, if it is too late to put that back."""
+        return "a trained parameter" if self.undo.trained.is_still_written() else ""

@@ -1,6 +1,7 @@
 """The parts of a state that are no modules, as they were when an attempt began.
 
 One may note what has been done to the weights, as Schedule-Free's optimizer.train() does. So it must go back whenever they do.
+One that holds a module or a buffer may note what it has done to that.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ from torch.optim.optimizer import Optimizer
 from .._compat.autograd import own_version_of
 from .._compat.tensors import is_plain
 from .._data._staging import local
-from .._models._contents import _has_memory, _is_same, _refill
+from .._models._contents import Entry, _has_memory, _refill, differing
 from .._models._objects import (
     _CONSTANTS,
     CONTAINERS,
@@ -27,14 +28,8 @@ from .._models._objects import (
 from .._models._snapshots import Weights
 
 Tensor = torch.Tensor
-Entry = tuple[int, object]  # the id of a container or an object, and a key in it
 
 _MOST_ITEMS = 1 << 18  # of a container that every attempt looks through: a part may hold a data set
-_ABSENT = object()
-
-
-def _differing(before: Mapping[Any, Any], now: Mapping[Any, Any]) -> list[object]:
-    return [key for key in {**before, **now} if not _is_same(before.get(key, _ABSENT), now.get(key, _ABSENT))]
 
 
 def _by_key(container: Any) -> dict[Any, Any]:
@@ -44,23 +39,25 @@ def _by_key(container: Any) -> dict[Any, Any]:
 class Part:
     """Its attributes and containers can go back. Its tensors are not copied, but only watched.
 
-    ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here.
+    ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here. ``models`` has those of modules and buffers.
     """
 
-    def __init__(self, part: object, seen: set[int]) -> None:
+    def __init__(self, part: object, seen: set[int], models: set[int]) -> None:
         self._containers: list[tuple[Any, dict[Any, Any], list[Any]]] = []
         self._slots: list[tuple[object, dict[str, Any]]] = []
         self._tensors: list[Tensor] = []
         self._plain, self._is_opaque = PlainData(), False
+        self.holds_a_model = False
         todo = [part]
         while todo:
             value = todo.pop()
+            self.holds_a_model |= id(value) in models
             if not issubclass(type(value), _CONSTANTS) and id(value) not in seen:
                 seen.add(id(value))
                 todo += self._save(value)
         self._versions = self._read_versions()
-        self._is_optimizer = isinstance(part, Optimizer)  # whose tensors are too large to read in every attempt
-        shards = [] if self._is_optimizer else map(local, self._tensors)
+        self.is_optimizer = isinstance(part, Optimizer)  # whose tensors are too large to read in every attempt
+        shards = [] if self.is_optimizer else map(local, self._tensors)
         self._bits = Weights(each for each in shards if is_plain(each) and each.layout == torch.strided and _has_memory(each))
 
     def _save(self, value: Any) -> Iterable[Any]:
@@ -87,17 +84,18 @@ class Part:
 
     def changes(self) -> Iterator[Entry]:
         for container, before, _ in self._containers:
-            yield from ((id(container), key) for key in _differing(before, _by_key(container)))
+            yield from ((id(container), key) for key in differing(before, _by_key(container)))
         for owner, before in self._slots:
-            yield from ((id(owner), key) for key in _differing(before, in_slots(owner)))
+            yield from ((id(owner), key) for key in differing(before, in_slots(owner)))
 
     def holders(self) -> list[object]:
         return [saved[0] for saved in (*self._containers, *self._slots)]
 
+    def has_written_tensors(self) -> bool:
+        return self._read_versions() != self._versions or self._bits.differ()
+
     def can_go_back(self) -> bool:
-        if self._read_versions() != self._versions or self._bits.differ():
-            return False
-        return self._is_optimizer or not (self._is_opaque and any(self.changes()))
+        return not self.has_written_tensors() and (self.is_optimizer or not (self._is_opaque and any(self.changes())))
 
     def put_back(self) -> None:
         for container, _, items in self._containers:
@@ -109,7 +107,7 @@ class Part:
 def save_rest(state: Mapping[str, object], trained: Iterable[int]) -> dict[str, Part]:
     """``trained`` has the ids of parameters, which FSDP2 may have swapped out. Optimizers come first, as others may hold them."""
     modules = [module for part in state.values() if isinstance(part, torch.nn.Module) for module in part.modules()]
-    tensors = (tensor for module in modules for tensor in (*module.parameters(recurse=False), *module.buffers(recurse=False)))
-    seen = {*map(id, modules), *map(id, tensors), *trained}
+    models = {*map(id, modules), *(id(buffer) for module in modules for buffer in module.buffers(recurse=False))}
+    seen = {*models, *(id(parameter) for module in modules for parameter in module.parameters(recurse=False)), *trained}
     names = sorted(state, key=lambda name: not isinstance(state[name], Optimizer))
-    return {name: Part(state[name], seen) for name in names if id(state[name]) not in seen}
+    return {name: Part(state[name], seen, models) for name in names if id(state[name]) not in seen}

@@ -11,15 +11,16 @@ import weakref
 from collections.abc import Iterable, Mapping
 
 import torch
-from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from .._compat.autograd import own_version_of
 from .._compat.ddp import full_precision
 from .._compat.dynamo import untraced_hook
 from .._compat.tensors import is_plain
 from .._data._staging import is_freed, local
+from .._models._contents import Entry
 from .._models._guard import digest
-from ._rest import Entry, Part, save_rest
+from ._rest import Part, save_rest
 
 Tensor = torch.Tensor
 
@@ -32,6 +33,11 @@ def _watch_optimizers() -> None:
         for trained in list(_open):
             trained.note_step(optimizer)
 
+    def look(*unused: object) -> None:
+        for trained in list(_open):
+            trained.look()
+
+    register_optimizer_step_pre_hook(untraced_hook(look))
     register_optimizer_step_post_hook(untraced_hook(note))
 
 
@@ -54,13 +60,14 @@ def _copy_of(shard: Tensor, old: Tensor | None) -> Tensor:
 
 
 class Trained:
-    """For each attempt, call begin(), enter() and end(), and then put_back() if it has failed, or else ask is_repeated().
+    """For each attempt, call begin() and enter(). As its `with` block ends, call fail() or accept(), and as the loop's body ends, put_back() or is_repeated().
 
     If a failed attempt has changed them, the rest of the state goes back with them. The script's own variables cannot,
     and it may believe the change to be done. So the attempt that commits must make it again.
 
     Attributes:
         is_under_way: The attempt is in its `with` block, or has begun to compute gradients.
+        was_stepped: An optimizer has stepped since then.
     """
 
     def __init__(self, parameters: Iterable[Tensor], state: Mapping[str, object]) -> None:
@@ -71,12 +78,15 @@ class Trained:
         self._early: set[int] = set()  # those that were written before the `with` block
         self._undone: set[int] = set()  # those that were put back, at this iteration
         self._undone_early: set[int] = set()
+        self._undone_late: set[int] = set()  # those of them that were written only after the block
+        self._written: set[int] = set()  # as the block failed
+        self._noted: set[Entry] = set()  # the same, in the rest
         self._undone_rest: dict[Entry, object] = {}  # each with its holder, whose id must not be used again
         self._repeated: set[int] = set()
         self._steps: list[Optimizer] = []  # before the `with` block
         self._kept_steps: list[Optimizer] = []  # the same, in the attempts that have failed at this iteration
         self._place: object = None
-        self.is_under_way = self._was_stepped = False
+        self.is_under_way = self.was_stepped = self._is_accepted = False
         _watch_optimizers()
 
     def begin(self, place: object) -> None:
@@ -84,13 +94,13 @@ class Trained:
         if place != self._place:
             self._place, self._kept_steps = place, []
             self._forget_undone()
-        self.is_under_way = self._was_stepped = False
+        self.is_under_way = self.was_stepped = self._is_accepted = False
         self._steps, self._early, self._repeated = [], set(), set()
         self._take(key for key, parameter in self._parameters.items() if parameter.requires_grad)
         _open.add(self)
 
     def _forget_undone(self) -> None:
-        self._undone, self._undone_early, self._undone_rest = set(), set(), {}
+        self._undone, self._undone_early, self._undone_late, self._undone_rest = set(), set(), set(), {}
 
     @torch.no_grad()
     def _take(self, keys: Iterable[int]) -> None:
@@ -107,8 +117,10 @@ class Trained:
     def note_step(self, optimizer: Optimizer) -> None:
         """A step before the attempt is under way is the end of an earlier iteration, and stays."""
         stepped = [parameter for group in optimizer.param_groups for parameter in group["params"] if id(parameter) in self._saved]
-        if stepped and self.is_under_way:
-            self._was_stepped = True
+        if self._is_accepted:  # a step is not the write that is awaited
+            self._take(self._undone - self._repeated)
+        elif stepped and self.is_under_way:
+            self.was_stepped = True
         elif any(parameter.grad is not None for parameter in stepped):
             self._steps.append(optimizer)
             self._take(list(self._saved))
@@ -130,14 +142,31 @@ class Trained:
             if key not in self._saved or self._has_new_version(key) or self._differs(key):
                 self._repeated.add(key)
 
-    def is_repeated(self) -> bool:
-        """Whether the attempt has changed all that was put back at its iteration."""
+    def accept(self) -> bool:
+        """Whether the attempt has changed all that was put back at its iteration, but for what was written after the block."""
         self.look()
-        if not self._undone_rest:
-            return self._repeated >= self._undone
-        held = {id(holder) for part in self._rest.values() for holder in part.holders()}  # loading a state may have replaced some
-        changes = {entry for part in self._rest.values() for entry in part.changes()}
-        return self._repeated >= self._undone and all(entry in changes for entry in self._undone_rest if entry[0] in held)
+        self._is_accepted = True
+        if self._undone <= self._repeated:
+            self.end()
+        if self._undone_rest:
+            held = {id(holder) for part in self._rest.values() for holder in part.holders()}  # loading a state may have replaced some
+            if not {entry for entry in self._undone_rest if entry[0] in held} <= self._changes_of_rest():
+                return False
+        return self._repeated >= self._undone - self._undone_late
+
+    def is_repeated(self) -> bool:
+        """Whether an attempt that was accepted has made those writes too."""
+        if not self._is_accepted:
+            return True
+        self.look()
+        return self._repeated >= self._undone
+
+    def _changes_of_rest(self) -> set[Entry]:
+        return {entry for part in self._rest.values() for entry in part.changes()}
+
+    def notes(self) -> set[Entry]:
+        """The changes of the rest that may describe the models' attributes and buffers, as an optimizer's do not."""
+        return {entry for part in self._rest.values() if not part.is_optimizer for entry in part.changes()}
 
     def _has_new_version(self, key: int) -> bool:
         return own_version_of(self._parameters[key]) != self._versions[key]
@@ -149,15 +178,18 @@ class Trained:
     def end(self) -> None:
         _open.discard(self)
 
-    def lasting_change(self) -> str:
-        if self._was_stepped:
-            return "an optimizer's state"
-        name = next((name for name, part in self._rest.items() if not part.can_go_back()), "")
-        return f"both trained parameters and `{name}`" if name and any(map(self._differs, self._saved)) else ""
+    def fail(self) -> None:
+        self.end()
+        self._written, self._noted = set(filter(self._differs, self._saved)), self._changes_of_rest()
+
+    def is_still_written(self) -> bool:
+        return any(map(self._differs, self._written))
 
     @torch.no_grad()
-    def put_back(self) -> None:
+    def put_back(self, has_changed_models: bool) -> str:
+        """``has_changed_models`` is of their attributes and buffers. Returns what cannot go back though it must, if anything."""
         changed = set(filter(self._differs, self._saved))
+        self._undone_late = (self._undone_late | (changed - self._undone)) - self._written
         self._undone |= changed
         self._undone_early |= changed & self._early
         self._kept_steps += self._steps
@@ -166,7 +198,17 @@ class Trained:
             if shard is self._parameters[key] and _is_ordinary(shard):
                 shard.data = memory  # a pass may have given it another tensor's
             shard.data.copy_(values)
-        for part in self._rest.values() if changed else ():
+        if not (changed or (has_changed_models and self._may_have_set_them())):
+            return ""
+        stuck = [name for name, part in self._rest.items() if not part.can_go_back()]
+        for part in (part for name, part in self._rest.items() if name not in stuck):
             holders = {id(holder): holder for holder in part.holders()}
-            self._undone_rest |= {entry: holders[entry[0]] for entry in part.changes()}
+            self._undone_rest |= {entry: holders[entry[0]] for entry in part.changes() if entry in self._noted}
             part.put_back()
+        return f"both trained parameters and `{stuck[0]}`" if changed and stuck else ""
+
+    def _may_have_set_them(self) -> bool:
+        """Whether a part that holds them has changed, and could go back and do its work again."""
+        parts = self._rest.values()
+        is_suspect = any(part.holds_a_model and any(part.changes()) and part.can_go_back() for part in parts)
+        return is_suspect and not any(part.has_written_tensors() for part in parts)

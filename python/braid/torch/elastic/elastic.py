@@ -19,6 +19,7 @@ import secrets
 import sys
 import threading
 import time
+import weakref
 from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
@@ -60,6 +61,7 @@ _ONE_CHECKPOINT = "launch it with one script, and with one checkpoint at all its
 _MOST_STRAGGLES = 3  # mismatches for which closing steps go on after a break: each sends the sites that are still in their loops for the state
 _MOST_REFUSALS = 4  # of states that are behind the script. The second is new, unless the site has fallen behind again meanwhile
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
+_LASTS = "a failed attempt has changed {}, which cannot be put back: change that only `if attempt.committed`"
 
 
 def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
@@ -194,6 +196,8 @@ class Elastic:
         self._unchanged: Digests | None = None  # the checkpoint's, if the first site passes over epochs too
         self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo()
         self._attempt: Attempt | None = None
+        self._has_failed = False  # that attempt has, and is still to be put back
+        self._must_leave = ""  # the reason, which is found where nothing can be raised
         self._behind = job.behind
         self._is_intact = False  # this rank was excluded from its last step, and still has the state after job.commits
         self._closed_at = -1  # the last iteration whose closing steps are over
@@ -239,7 +243,12 @@ class Elastic:
         and another BraidError if nothing commits within the timeout.
         """
         self._epochs.statement = statement_of(inspect.currentframe().f_back)
-        return _OneLoop(self._attempts(self._epochs.new_call(iterations, epoch)))
+        call = self._epochs.new_call(iterations, epoch)
+        if self._has_failed:  # to put it back now would undo what the script has done since that loop
+            self._has_failed = self._is_intact = False
+            if reason := self._lasts(self._replica.lasting_change()):
+                self._leave_if(f"{reason}, or drop the iterator of a loop as soon as it is left")
+        return _OneLoop(self._attempts(call), lambda: self._end_body() if self._epochs.call is call else None)
 
     def _attempts(self, call: Call) -> Generator[Attempt, None, None]:
         epochs, iterations = self._epochs, call[1]
@@ -334,9 +343,23 @@ class Elastic:
             self.close()
             raise BraidError(f"{self.site} has left the job: {reason}")
 
+    def _end_body(self) -> None:
+        """The loop asks for the next attempt, or is left. Only now has the script undone what it undoes by itself."""
+        has_failed, self._has_failed = self._has_failed, False
+        reason = self._lasts(self._replica.put_back("body")) if has_failed else self._replica.end()
+        if reason and not self._must_leave:
+            self._must_leave = reason
+            self._warn(reason)
+
+    def _lasts(self, change: str) -> str:
+        """Why the site must leave, if a failed attempt has made such a change. One that is behind is about to load a state."""
+        self._is_intact = self._is_intact and not change
+        return _LASTS.format(change) if change and not self._behind else ""
+
     def _check_last_attempt(self) -> None:
-        """Raise if a step has committed since it began, and was not counted."""
-        self._replica.end()
+        """Raise if it has left a trace, or if a step has committed since it began, and was not counted."""
+        self._end_body()
+        self._leave_if(self._must_leave)
         attempt = self._attempt
         if attempt and self._job.commits != attempt._commits + attempt.committed and not self._behind:
             raise BraidError(_ONCE)
@@ -433,14 +456,13 @@ class Elastic:
 
     def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
         """Learn how an attempt ended, which began after so many commits."""
-        self._replica.end()
         job, error = self._job, self._settle(error)
         if error is None and not self._behind and job.commits != commits + 1:
             raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
         attempt.committed, attempt.members = job.commits == commits + 1 and not self._behind, job.members
         if not attempt.committed:
-            self._is_intact = job.behind and job.commits == commits and not self._replica.lasting_change()
-            self._put_back()
+            self._is_intact = job.behind and job.commits == commits
+            self._fail()
             self._note_failure(error)
             # The others may be in the closing steps of an epoch that its script is past, or has not left.
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
@@ -461,16 +483,15 @@ class Elastic:
         if token == self._token:
             self._token = 0
 
-    def _put_back(self) -> None:
-        if not self._behind and (change := self._replica.lasting_change()):  # or else it is about to load a state
-            self._leave_if(f"a failed attempt has changed {change}, which cannot be put back: change that only `if attempt.committed`")
-        self._replica.put_back()
+    def _fail(self) -> None:
+        self._has_failed = True
+        self._leave_if(self._lasts(self._replica.put_back("block")))
 
     def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
         """Make a failed attempt of a step that has committed while some site's script was in another epoch."""
         attempt.committed, attempt._commits = False, self._job.commits
         attempt._ends_the_epoch, self._behind = verdict is Verdict.FOLLOW, verdict is Verdict.MISSED
-        self._put_back()
+        self._fail()
         if verdict is Verdict.ASTRAY:
             self._leave_if(
                 f"it is in {spelt(self._epochs.call)} at iteration {self._iteration}, and that epoch or its state is not the members'. "
@@ -737,15 +758,24 @@ def _cause_of(error: BaseException | None) -> str:
 
 
 class _OneLoop:
-    """Attempts that refuse a second loop. It may be another epoch, of which a site that returns would know nothing."""
+    """Attempts that refuse a second loop. It may be another epoch, of which a site that returns would know nothing.
 
-    def __init__(self, attempts: Generator[Attempt, None, None]) -> None:
-        self._attempts, self.close = attempts, attempts.close
+    A `for` statement gets an iterator of its own. So ``on_leaving`` is called as it ends, even if the script holds this one.
+    """
+
+    def __init__(self, attempts: Generator[Attempt, None, None], on_leaving: Callable[[], None]) -> None:
+        self._attempts, self._on_leaving = attempts, on_leaving
 
     def __iter__(self) -> _OneLoop:
         if inspect.getgeneratorstate(self._attempts) == inspect.GEN_SUSPENDED:
             raise BraidError(f"a second loop has begun over one attempts(): call it anew for each epoch. {NUMBER}")
-        return self
+        own = _OneLoop(self._attempts, self._on_leaving)
+        weakref.finalize(own, self._on_leaving).atexit = False
+        return own
+
+    def close(self) -> None:
+        self._attempts.close()
+        self._on_leaving()
 
     def __next__(self) -> Attempt:
         return next(self._attempts)

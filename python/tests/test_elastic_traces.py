@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import contextlib
 import copy
 import random
 
@@ -9,6 +10,8 @@ import pytest
 import torch
 from faults import abort_at_call
 from sites import Trainer, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
+
+from braid import BraidError
 
 COUNT = 6
 
@@ -91,6 +94,196 @@ def test_failed_attempts_change_no_bit_of_the_run(sites, how):
 def test_nor_of_a_sharded_one(sites):
     sites.launch(with_and_without_failures, hosts=(0, 1), how="decay", wrap=fsdp)
     assert sites.result()
+
+
+class Tuned(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.net, self.norm, self.scale = network(), torch.nn.BatchNorm1d(8), 1.0
+        self.register_buffer("mask", torch.ones(4))
+
+    def forward(self, x):
+        return self.net(self.norm(x)) * self.scale * self.mask
+
+
+class Held:
+    """No plain data, and no part of any state_dict()."""
+
+    def __init__(self, layer):
+        self.count, self.sum, self.random = 0, torch.zeros(()), random.Random(0)
+        layer.register_forward_hook(self.keep)
+
+    def keep(self, layer, inputs, output):
+        self.count, self.output = self.count + 1, output
+        self.sum += output.detach().sum() + self.random.gauss(0, 1)
+
+
+class Stages:
+    """It changes a module only when its stage does."""
+
+    def __init__(self, module):
+        self.module, self.stage, self.batches, self.drawn = module, 0, None, 0
+
+    def is_new(self, stage):
+        was, self.stage = self.stage, stage
+        return was != stage
+
+    def state_dict(self):
+        return {"stage": self.stage}
+
+    def load_state_dict(self, state):
+        self.stage = state["stage"]
+
+
+@contextlib.contextmanager
+def around(how, trainer, iteration):
+    """What a loop does before its `with` block and after it, in every attempt."""
+    module, state, stages = trainer.model.module, trainer.optimizer.state, trainer.stages
+    weight = module.net[0].weight
+    if how == "noise":
+        weight.data.add_(0.1)
+    elif how == "copied back":
+        state[weight]["old"] = weight.detach().clone()
+        weight.data.add_(0.1)
+    elif how == "halved":
+        module.scale /= 2
+        module.mask /= 2
+    elif how == "hook":
+        handle = module.net.register_forward_hook(lambda module, inputs, output: output + 1)
+    elif how in ("stage", "stage beside a loader", "stage that holds nothing") and stages.is_new(iteration + 1):
+        module.scale *= 0.9
+        trainer.optimizer.param_groups[0]["lr"] *= 0.9
+    elif how == "stage of a buffer" and stages.is_new(iteration + 1):
+        module.mask.mul_(0.9)
+    elif how == "own stage" and trainer.own.is_new(iteration + 1):
+        module.scale *= 0.9
+    elif how == "own stage of the rate" and trainer.own.is_new(iteration + 1):
+        trainer.optimizer.param_groups[0]["lr"] *= 0.9
+        stages.drawn += 1
+    elif how == "held count":
+        module.scale = 1 / (1 + module.held.count)
+    trainer.loader.drawn += how == "stage beside a loader"
+    yield
+    if how == "noise":
+        weight.data.sub_(0.1)
+    elif how == "copied back":
+        weight.data.copy_(state[weight].pop("old"))
+    elif how == "halved":
+        module.scale *= 2
+        module.mask *= 2
+    elif how == "hook":
+        handle.remove()
+    elif how == "late decay" or (how == "late once" and trainer.own.is_new(iteration + 1)):
+        halve(module)
+
+
+def tuned(holds=True):
+    module = Tuned()
+    module.held, trainer = Held(module.net), Trainer(ddp(module), torch.optim.SGD)
+    trainer.stages, trainer.loader = Stages(module if holds else None), Stages(None)
+    trainer.loader.batches = iter(())
+    trainer.join(3, stages=trainer.stages, loader=trainer.loader).train(0)
+    return trainer
+
+
+def take(trainer, attempt, how, fails):
+    trainer.optimizer.zero_grad()
+    with around(how, trainer, attempt.iteration % COUNT), abort_at_call(1, fails and trainer.elastic.site == "north"), attempt:
+        loss_on(trainer.model, attempt.iteration % COUNT, trainer.elastic.rank).backward()
+    assert attempt.committed != fails
+    if attempt.committed:
+        trainer.optimizer.step()
+
+
+def bits(trainer):
+    return trainer.model.module.scale, [tensor.tolist() for tensor in trainer.model.state_dict().values()]
+
+
+def changed_by_failures(rank, forms):
+    trainer = tuned("stage that holds nothing" not in forms)
+    module, start = trainer.model.module, copy.deepcopy(trainer.model.state_dict())
+
+    def once(how, failures):
+        trainer.model.load_state_dict(start)
+        module.scale, module.held.count, trainer.stages.stage, trainer.own = 1.0, 0, 0, Stages(None)
+        trainer.optimizer.param_groups[0]["lr"] = 0.01
+        for number, attempt in enumerate(trainer.elastic.attempts(trainer.elastic.iteration + COUNT)):
+            take(trainer, attempt, how, number in failures)
+        return bits(trainer)
+
+    return [how for how in forms if once(how, []) != once(how, random.Random(how).sample(range(COUNT), 3))]
+
+
+@pytest.mark.parametrize(
+    "forms",
+    [
+        ["noise", "copied back", "halved", "hook", "late decay"],
+        ["stage", "stage of a buffer", "stage beside a loader"],
+        ["only held objects", "own stage of the rate"],
+    ],
+    ids=lambda forms: forms[0],
+)
+def test_nor_of_one_that_does_more_around_the_block(sites, forms):
+    sites.launch(changed_by_failures, forms=forms)
+    assert sites.result() == []
+
+
+@pytest.mark.parametrize(("how", "words"), [("late once", "not changed it again"), ("stage that holds nothing", "which was not")])
+def test_a_site_stops_if_what_was_undone_is_believed_done(sites, how, words):
+    sites.launch(changed_by_failures, forms=[how])
+    assert failed(sites.ends(), "BraidError", words)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: attempt-is-remembered-elsewhere")
+@pytest.mark.parametrize("how", ["own stage", "held count"])
+def test_nothing_outside_the_state_remembers_a_failed_attempt(sites, how):
+    sites.launch(changed_by_failures, forms=[how])
+    if (ends := sites.ends()) not in ([[]] * 3, [[how]] * 3):
+        pytest.fail(str(ends))  # which is not the failure that is expected
+    assert not any(ends)
+
+
+def left_after_a_failure(rank):
+    trainer = tuned()
+    elastic, start = trainer.elastic, bits(trainer)
+    loop = elastic.attempts(epoch=1)
+    for attempt in loop:
+        take(trainer, attempt, "late decay", True)
+        assert trainer.model.module.norm.num_batches_tracked == 0  # as a checkpoint would have it
+        break
+    assert bits(trainer) == start
+    with pytest.raises(BraidError, match="has aborted 10 times"):
+        for attempt in elastic.attempts(epoch=2):
+            halve(trainer.model)
+            take(trainer, attempt, "halved", True)
+    assert bits(trainer) == start
+    return True
+
+
+def test_a_loop_that_is_left_or_gives_up_leaves_no_trace(sites):
+    sites.launch(left_after_a_failure)
+    assert sites.result()
+
+
+def outlived(rank, writes):
+    trainer = tuned()
+    pairs = enumerate(trainer.elastic.attempts(epoch=1))
+    for _, attempt in pairs:
+        if writes:
+            halve(trainer.model)
+        take(trainer, attempt, "", True)
+        break
+    halve(trainer.model)
+    between = bits(trainer)
+    pairs = enumerate(trainer.elastic.attempts(1, epoch=2))
+    next(pairs)
+    return bits(trainer) == between
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_an_iterator_that_outlives_its_loop_undoes_nothing_later(sites, writes):
+    sites.launch(outlived, writes=writes)
+    assert failed(sites.ends(), "BraidError", "drop the iterator") if writes else sites.result()
 
 
 def unrepeatable(rank, steps):

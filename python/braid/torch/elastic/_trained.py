@@ -60,8 +60,9 @@ def _copy_of(shard: Tensor, old: Tensor | None) -> Tensor:
 
 
 class Trained:
-    """For each attempt, call begin() and enter(). As its `with` block ends, call fail() or accept(), and as the loop's body ends, put_back() or is_repeated().
+    """For each attempt, call begin() and enter(). As its `with` block ends, call fail() or accept().
 
+    As the loop's body ends, call put_back() or is_repeated().
     If a failed attempt has changed them, the rest of the state goes back with them. The script's own variables cannot,
     and it may believe the change to be done. So the attempt that commits must make it again.
 
@@ -149,7 +150,7 @@ class Trained:
         if self._undone <= self._repeated:
             self.end()
         if self._undone_rest:
-            held = {id(holder) for part in self._rest.values() for holder in part.holders()}  # loading a state may have replaced some
+            held = {id(holder) for part in self._rest.values() for holder in part.holders()}  # a load may have replaced some
             if not {entry for entry in self._undone_rest if entry[0] in held} <= self._changes_of_rest():
                 return False
         return self._repeated >= self._undone - self._undone_late
@@ -187,7 +188,7 @@ class Trained:
 
     @torch.no_grad()
     def put_back(self, has_changed_models: bool) -> str:
-        """``has_changed_models`` is of their attributes and buffers. Returns what cannot go back though it must, if anything."""
+        """Returns what cannot go back though it must, if anything. ``has_changed_models`` is of attributes and buffers."""
         changed = set(filter(self._differs, self._saved))
         self._undone_late = (self._undone_late | (changed - self._undone)) - self._written
         self._undone |= changed

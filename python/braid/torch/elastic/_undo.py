@@ -7,7 +7,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -20,18 +20,25 @@ from ._trained import Trained
 Tensor = torch.Tensor
 
 _ADVICE = "do that in every attempt at the iteration, or only `if attempt.committed`"
-_NOT_REPEATED = f"a failed attempt changed the model, so all that it did to the state was undone, and the next has not changed it again: {_ADVICE}"
+_NOT_REPEATED = (
+    "a failed attempt changed the model, so all that it did to the state was undone, "
+    f"and the next has not changed it again: {_ADVICE}"
+)
 _TORN = (
     "a failed attempt changed an attribute or a buffer, which was undone, and another object, which was not. "
     f"The next has not changed them again: {_ADVICE}"
 )
-_STEPS_AGAIN = "a failed attempt has changed an optimizer's state, and the next has taken that step again: step only `if attempt.committed`"
+_STEPS_AGAIN = (
+    "a failed attempt has changed an optimizer's state, and the next has taken that step again: step only `if attempt.committed`"
+)
 
 
 class Undo:
     """Methods that return a string give the reason why the site must stop, if there is one."""
 
-    def __init__(self, models: Sequence[torch.nn.Module], parameters: Sequence[Tensor], in_ddp: Sequence[Tensor], state: Mapping[str, object]) -> None:
+    def __init__(
+        self, models: list[torch.nn.Module], parameters: list[Tensor], in_ddp: list[Tensor], state: Mapping[str, object]
+    ) -> None:
         self._models, self._parameters = models, parameters
         self.trained = Trained([*parameters, *in_ddp], state)
         self._contents, self._frozen = Contents(), Weights()  # these three are as the attempt began
@@ -48,7 +55,8 @@ class Undo:
             self._place, self._undone, self._kept = place, set(), set()
         self._repeated = set()
         self._contents = Contents(module for module in self._modules() if not isinstance(module, DistributedDataParallel))
-        self._buffers = [(module, key, getattr(module, key)) for model in self._models for module, key in slots(model, persistent=True).values()]
+        saved = (slot for model in self._models for slot in slots(model, persistent=True).values())
+        self._buffers = [(module, key, getattr(module, key)) for module, key in saved]
         self._frozen = Weights(parameter for parameter in self._parameters if not parameter.requires_grad)
         self.trained.begin(place)
 

@@ -1,0 +1,15 @@
+# A meter in the model stopped every site at the first failed attempt
+
+**Found by** an independent check of [the fix that puts weights back](failed-attempt-keeps-weights.md).
+
+**Showed.** The model held a meter of tensors, an object that keeps a layer's output, or a `random.Random`. Or the loop added a hook before the block, and removed it after.
+At the first fault every site stopped: "a failed attempt has changed AverageMeter.count, which cannot be put back". 0.2.0 trained on, to the right weights.
+
+**Cause.** `Elastic` took over a fixed job's refusal of any change in an object that is no plain data. Hooks were counted [before the script had removed its own](undo-comes-before-the-scripts-own.md).
+
+**Fix.** Such an object stays as it is. A site that returns is not given it either, so a script cannot in general rely on it.
+It still stops the site if it holds a parameter that has changed, or [seems to remember what was undone](attribute-goes-back-without-its-schedule.md). Hooks and children are counted as the loop's body ends.
+
+**Cost.** [An object whose count does affect training](attempt-is-remembered-elsewhere.md) now runs ahead with no error, as in 0.2.0.
+
+**Test.** Every model of `test_nor_of_one_that_does_more_around_the_block` in `test_elastic_traces.py` holds such an object.

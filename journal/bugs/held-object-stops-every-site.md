@@ -10,6 +10,8 @@ At the first fault every site stopped: "a failed attempt has changed AverageMete
 **Fix.** Such an object stays as it is. A site that returns is not given it either, so a script cannot in general rely on it.
 It still stops the site if it holds a parameter that has changed, or [seems to remember what was undone](attribute-goes-back-without-its-schedule.md). Hooks and children are counted as the loop's body ends.
 
+A script that clamps its weights and fills a rate that is a tensor was stopped too. An optimizer's rates are now copied, and go back with the weights.
+
 **Cost.** [An object whose count does affect training](attempt-is-remembered-elsewhere.md) now runs ahead with no error, as in 0.2.0.
 
 **Test.** Every model of `test_nor_of_one_that_does_more_around_the_block` in `test_elastic_traces.py` holds such an object.

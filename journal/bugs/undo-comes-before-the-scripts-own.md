@@ -15,9 +15,10 @@ So it was for an attribute that is halved and doubled, and for weights that are 
 **Not chosen.** To put everything back at both times: the script's own undoing would raise for an entry that has gone.
 To put back a loop that was left only as the next begins: that would undo what the script does between epochs.
 
-**Limits.** An iterator such as `zip(loader, attempts)` that the script keeps hides the loop's end. If such a loop is left just after a failure, the next `attempts()` puts back nothing more, and stops the site if the block left weights changed.
-If it is dropped before that, it puts back then, with whatever the script has changed meanwhile. A checkpoint that the rest of a failed body saves has that attempt's writes to weights, as in 0.2.0.
+**Still open.** An iterator such as `zip(loader, attempts)` that the script keeps hides the loop's end. If such a loop is left just after a failure, the next `attempts()` puts back nothing more, and stops the site if the block left weights changed.
+If it is dropped before that, it puts back then, with whatever the script has changed meanwhile: `test_nor_as_it_is_dropped` is expected to fail. Only the caller's bytecode would tell that drop from a `break`.
+A checkpoint that the rest of a failed body saves has that attempt's writes to weights, as in 0.2.0.
 
 **Cost.** A failure compares the weights with their copies twice. Each attempt lists the persistent buffers.
 
-**Test.** In `test_elastic_traces.py`: `test_nor_of_one_that_does_more_around_the_block`, `test_a_loop_that_is_left_or_gives_up_leaves_no_trace` and the two beside it.
+**Test.** In `test_elastic_traces.py`: `test_nor_of_one_that_does_more_around_the_block`, `test_a_loop_that_is_left_or_gives_up_leaves_no_trace` and `test_an_iterator_that_outlives_its_loop_undoes_nothing_later`.

@@ -160,6 +160,9 @@ def around(how, trainer, iteration):
     elif how == "own stage of the rate" and trainer.own.is_new(iteration + 1):
         trainer.optimizer.param_groups[0]["lr"] *= 0.9
         stages.drawn += 1
+    elif how == "rate in a tensor":
+        halve(module)
+        trainer.optimizer.param_groups[0]["lr"].mul_(0.9)
     elif how == "held count":
         module.scale = 1 / (1 + module.held.count)
     trainer.loader.drawn += how == "stage beside a loader"
@@ -206,7 +209,7 @@ def changed_by_failures(rank, forms):
     def once(how, failures):
         trainer.model.load_state_dict(start)
         module.scale, module.held.count, trainer.stages.stage, trainer.own = 1.0, 0, 0, Stages(None)
-        trainer.optimizer.param_groups[0]["lr"] = 0.01
+        trainer.optimizer.param_groups[0]["lr"] = torch.tensor(0.01) if how == "rate in a tensor" else 0.01
         for number, attempt in enumerate(trainer.elastic.attempts(trainer.elastic.iteration + COUNT)):
             take(trainer, attempt, how, number in failures)
         return bits(trainer)
@@ -219,7 +222,7 @@ def changed_by_failures(rank, forms):
     [
         ["noise", "copied back", "halved", "hook", "late decay"],
         ["stage", "stage of a buffer", "stage beside a loader"],
-        ["only held objects", "own stage of the rate"],
+        ["only held objects", "own stage of the rate", "rate in a tensor"],
     ],
     ids=lambda forms: forms[0],
 )
@@ -265,7 +268,7 @@ def test_a_loop_that_is_left_or_gives_up_leaves_no_trace(sites):
     assert sites.result()
 
 
-def outlived(rank, writes):
+def outlived(rank, writes, is_dropped=False):
     trainer = tuned()
     pairs = enumerate(trainer.elastic.attempts(epoch=1))
     for _, attempt in pairs:
@@ -275,6 +278,8 @@ def outlived(rank, writes):
         break
     halve(trainer.model)
     between = bits(trainer)
+    if is_dropped:
+        del pairs
     pairs = enumerate(trainer.elastic.attempts(1, epoch=2))
     next(pairs)
     return bits(trainer) == between
@@ -284,6 +289,14 @@ def outlived(rank, writes):
 def test_an_iterator_that_outlives_its_loop_undoes_nothing_later(sites, writes):
     sites.launch(outlived, writes=writes)
     assert failed(sites.ends(), "BraidError", "drop the iterator") if writes else sites.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: undo-comes-before-the-scripts-own")
+def test_nor_as_it_is_dropped(sites):
+    sites.launch(outlived, writes=False, is_dropped=True)
+    if not all(isinstance(end, bool) for end in sites.ends()):
+        pytest.fail(str(sites.ends()))  # which is not the failure that is expected
+    assert sites.result()
 
 
 def unrepeatable(rank, steps):

@@ -37,9 +37,10 @@ def _by_key(container: Any) -> dict[Any, Any]:
 
 
 class Part:
-    """Its attributes and containers can go back. Its tensors are not copied, but only watched.
+    """Its attributes and containers can go back, and an optimizer's rates. Its other tensors are not copied, but only watched.
 
-    ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here. ``models`` has those of modules and buffers.
+    ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here.
+    ``models`` has those of modules and buffers.
     """
 
     def __init__(self, part: object, seen: set[int], models: set[int]) -> None:
@@ -48,6 +49,10 @@ class Part:
         self._tensors: list[Tensor] = []
         self._plain, self._is_opaque = PlainData(), False
         self.holds_a_model = False
+        groups = part.param_groups if isinstance(part, Optimizer) else []
+        rates = (value for group in groups for value in group.values() if type(value) is Tensor and value.numel() == 1)
+        self._rates = [(rate, rate.detach().clone()) for rate in rates]
+        seen.update(id(rate) for rate, _ in self._rates)
         todo = [part]
         while todo:
             value = todo.pop()
@@ -87,9 +92,10 @@ class Part:
             yield from ((id(container), key) for key in differing(before, _by_key(container)))
         for owner, before in self._slots:
             yield from ((id(owner), key) for key in differing(before, in_slots(owner)))
+        yield from ((id(rate), None) for rate, before in self._rates if not torch.equal(rate, before))
 
     def holders(self) -> list[object]:
-        return [saved[0] for saved in (*self._containers, *self._slots)]
+        return [saved[0] for saved in (*self._containers, *self._slots, *self._rates)]
 
     def has_written_tensors(self) -> bool:
         return self._read_versions() != self._versions or self._bits.differ()
@@ -102,6 +108,8 @@ class Part:
             _refill(container, items)
         for owner, before in self._slots:
             put_back_slots(owner, before)
+        for rate, value in self._rates:
+            rate.data.copy_(value)
 
 
 def save_rest(state: Mapping[str, object], trained: Iterable[int]) -> dict[str, Part]:

@@ -11,6 +11,6 @@ After a resume the ranks make that number again from what they have loaded. A we
 
 **Turned down.** An empty shard could say "to be averaged", but cannot see that the layer has been trained again since. `state_dict()` cannot ask the other ranks, since a script may call it at one alone.
 
-**Cost.** One more small exchange inside the site in each round, and two while a layer is frozen. A checkpoint that is loaded by another number of ranks has other shards, and goes by one rank's letters as before.
+**Cost.** One more small exchange inside the site in each round, and two while a layer is frozen. A checkpoint that is loaded by another number of ranks, or [on another mesh](another-mesh-moves-a-frozen-layer.md), has other shards, and goes by one rank's letters as before.
 
 **Test.** `test_so_it_does_from_a_distributed_checkpoint` in `test_diloco_frozen.py`. It sees to it that the empty rank's string is the one that is kept.

@@ -9,9 +9,11 @@ import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from conftest import SITES
-from sites import failed, fsdp, sites  # noqa: F401
+from sites import failed, fsdp, loss_on, sites  # noqa: F401
 from test_diloco import INNER_STEPS, INTERVAL, Learner, alone, network
 from test_elastic_state import relaunch_north
+
+import braid.torch
 
 DECAYING = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, weight_decay=0.01)
 
@@ -223,3 +225,27 @@ def test_so_it_does_from_a_distributed_checkpoint(sites, freeze, save_at):
     settings = {"hosts": (0, 1), "freeze": freeze, "save_at": save_at}
     expected = run_again(sites, with_an_empty_shard, **settings)
     assert run_again(sites, with_an_empty_shard, resumes=True, **settings) == expected
+
+
+def on_a_mesh(rank, copies, resumes=False):
+    """All of a site's ranks have the same data, so the mesh changes no gradient."""
+    model, folder = fsdp(network(), copies), rank.folder / rank.site
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.02)
+    diloco = braid.torch.DiLoCo(model, min_sites=len(SITES), inner_steps=8, delay=2)
+    if resumes:
+        dcp.load(state := diloco.state_dict(), checkpoint_id=folder)
+        diloco.load_state_dict(state)
+    for iteration in diloco.iterations(32):
+        model[0].requires_grad_(iteration < 10)
+        optimizer.zero_grad()
+        loss_on(model, iteration, SITES.index(rank.site)).backward()
+        optimizer.step()
+        if iteration == 17 and not resumes:  # between the layer's last outer step and its averaging
+            dcp.save(diloco.state_dict(), checkpoint_id=folder)
+    return model[0].weight.full_tensor().tolist()
+
+
+def test_so_it_does_on_another_mesh_of_as_many_ranks(sites):
+    expected = run_again(sites, on_a_mesh, hosts=(0, 1), copies=1)
+    resumed = run_again(sites, on_a_mesh, hosts=(0, 1), copies=2, resumes=True)
+    torch.testing.assert_close(torch.tensor(resumed), torch.tensor(expected), rtol=0, atol=1e-5)

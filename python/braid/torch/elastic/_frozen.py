@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Mapping
+from typing import Any
 
 import torch
 
@@ -30,7 +31,7 @@ class Freezes:
         self.sent: Mapping[str, Tensor] = {}
         self.loaded: set[str] | None = None
         self._as_synced: dict[str, int] = {}  # the digests of those that were still at their last sync
-        # For a checkpoint: the site's number of ranks, and then for each weight a digest of all their digests above, or 0.
+        # For a checkpoint: a digest of the ranks' layouts, and then for each weight one of all their digests above, or 0.
         self._of_site: list[int] = []
         self._is_unchecked = False  # those are a checkpoint's
 
@@ -60,11 +61,12 @@ class Freezes:
         if not at_any_rank(bool(loaded or self._as_synced)):
             return
         now = {name: digest(self._own[name]) for name, number in zip(names, loaded[1:]) if number}
-        rows = from_each_rank([(now if loaded else self._as_synced).get(name, 0) for name in names])
-        found = [len(rows), *(digest(column) if all(column) else 0 for column in zip(*rows))]
+        layout = digest([_layout(self._own[name]) for name in names]) or 1
+        rows = from_each_rank([layout, *((now if loaded else self._as_synced).get(name, 0) for name in names)])
+        found = [digest(column) if all(column) else 0 for column in zip(*rows)]
         if not loaded:
             self._of_site = found if len(rows) > 1 else []
-        elif loaded[0] == len(rows):  # or else the shards are other ones, and the letters must do
+        elif loaded[0] == found[0]:  # or else the shards are other ones, and the letters must do
             unchanged = [name for name, was, number in zip(names, loaded[1:], found[1:]) if was and was == number]
             self._as_synced, self._of_site = {name: now[name] for name in unchanged}, loaded
 
@@ -85,3 +87,11 @@ class Freezes:
         saved = dict(zip(sorted(self._own), letters))
         self.loaded = {name for name, letter in saved.items() if letter != "-"} if saved else None
         self._as_synced = {name: digest(self._own[name]) for name, letter in saved.items() if letter == "a"}
+
+
+def _layout(weight: Any) -> object:
+    """Which part of the weight this rank holds, and in what type."""
+    if not hasattr(weight, "device_mesh"):
+        return weight.dtype, tuple(weight.shape)
+    mesh = weight.device_mesh
+    return weight.dtype, tuple(local(weight).shape), *weight.placements, tuple(mesh.shape), tuple(mesh.get_coordinate() or ())

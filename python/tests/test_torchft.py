@@ -243,3 +243,29 @@ def failing_to_meet(rank, fails_in):
 def test_a_quorum_that_fails_to_meet_leaves_no_thread_or_file(sites, fails_in):
     sites.launch(failing_to_meet, "east", fails_in=f"braid.torch.{fails_in}")
     assert sites.result("east") == 3
+
+
+def healing_the_dead(rank):
+    """West dies once the quorum has met. Whether east's send of a checkpoint raises."""
+    if rank.site == "east":
+        rank.store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        rank.note("port", rank.store.port)
+    group = ProcessGroupBraid(timedelta(seconds=PATIENT))
+    group.configure(f"127.0.0.1:{rank.wait('port')}/quorum", rank.site, int(rank.site == "west"), 2)
+    if rank.site == "west":
+        rank.wait("met")
+        os._exit(0)
+    rank.note("met")
+    group.set_timeout(timedelta(seconds=1))
+    try:
+        group.send([torch.ones(1)], 1, tag=1).wait(timedelta(seconds=1))
+    except (RuntimeError, TimeoutError, braid.BraidError):
+        return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: torchft-healer-dies-with-its-newcomer")
+def test_a_send_to_a_newcomer_that_has_died_raises_nothing(sites):
+    sites.launch(healing_the_dead, "east")
+    sites.launch(healing_the_dead, "west")
+    assert sites.end_of("east", 0) is False

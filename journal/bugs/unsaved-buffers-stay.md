@@ -10,10 +10,10 @@
 
 - One that is `None`, or of another shape, stays. To take it would break a module that sizes it once by its site's own batch, and the two look the same at a return.
 - Random features stay if an attribute beside them differs, such as a seed or a count of passes. That looks the same as a cache and its key.
-- State that passes write to such a buffer stays, with a warning, if an attribute elsewhere has changed too, such as a counter. So does a cache whose key is persistent, and so travels. Both are as in 0.2.0.
+- State that passes write to such a buffer stays, with a warning, if an attribute elsewhere has changed too, such as a counter, or the kind of attention that BigBird picks in its first pass. The module's other such buffers stay with it. So does a cache whose key is persistent, and so travels. Both are as in 0.2.0.
 - A cache of a fixed shape is still taken without its key in the cases below, which the hand-over brought in.
   - No model holds the key, as with a global or a closure. Braid then sees the same as for a count in a buffer.
   - The key is outside the cache's module, and the sites' keys differed before the loop began. That looks the same as random features beside a site's rank.
-  - The key is a plain attribute of a module that writes unsaved buffers of its own, and does not contain the cache's. Or it is among over 4,096 items, or past a model's first 131,072 values.
+  - The key is a plain attribute of a module that writes unsaved buffers of its own, and does not contain the cache's. Or it is among over 4,096 items, amid a text of over 65,536 letters, or past a model's first 131,072 values.
 
 **Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache`, `test_a_cache_stays_with_a_key_that_another_module_holds` and `test_a_cache_stays_with_a_key_that_no_model_holds` are expected to fail.

@@ -13,7 +13,9 @@ from conftest import SITES
 from sites import Trainer, ddp, fsdp, network, sites  # noqa: F401
 from test_diloco import Learner
 from test_elastic_buffers import Lazy
+from torch.nn.utils import prune
 
+from braid.torch.elastic._keys import Keys
 from braid.torch.elastic._packed import Packed, unpack
 from braid.torch.elastic._unsaved import Unsaved
 
@@ -337,3 +339,103 @@ def test_a_cache_stays_with_a_key_that_no_model_holds():
     peer.use(1)
     own.load(peer)
     assert own.layer.cache.tolist() == [own.key] * 2
+
+
+class Counting(torch.nn.Module):
+    def __init__(self, in_place=True):
+        super().__init__()
+        self.register_buffer("passes", torch.zeros(()), persistent=False)
+        self.in_place = in_place
+
+    def forward(self, x):
+        self.passes = self.passes.add_(1) if self.in_place else self.passes + 1
+        return x
+
+
+def compiled(rank):
+    trainer = Trainer(ddp(network().append(layer := Counting())))
+    trainer.model = torch.compile(trainer.model, backend="eager")
+    weights = trainer.join(3).train(6, stopping(rank))
+    return int(layer.passes), weights
+
+
+def test_a_compiled_ddp_gets_what_has_been_written(sites):
+    sites.launch(compiled)
+    sites.wait("stop")
+    sites.kill("north")
+    sites.launch(compiled, "north")
+    assert sites.result()[0] == 6
+
+
+def compiled_with_a_count(model):
+    model.register_buffer("count", torch.zeros(()), persistent=False)
+    model.register_forward_hook(lambda module, *unused: setattr(module, "count", module.count + 1))
+    return torch.compile(model, backend="eager")
+
+
+NO_KEYS = {
+    "alias": lambda model: setattr(model, "to_log", {"passes": model[1].passes}),
+    "alias beside it": lambda model: setattr(model[1], "to_log", {"passes": model[1].passes}),
+    "view": lambda model: setattr(model, "to_log", Settings(passes=model[1].passes.view(1))),
+    "spectral_norm": lambda model: model.insert(0, torch.nn.utils.spectral_norm(model.pop(0))),
+    "weight_norm": lambda model: model.insert(0, torch.nn.utils.weight_norm(model.pop(0))),
+    "prune": lambda model: model.insert(0, prune.identity(model.pop(0), "weight")),
+    "lazy": lambda model: model.extend([torch.nn.LazyLinear(2), torch.nn.LazyBatchNorm1d(), torch.nn.LazyConv1d(2, 1)]),
+    "compile": compiled_with_a_count,
+    "masked": lambda model: vars(model[1]).update(odd=np.ma.masked),
+    "huge": lambda model: vars(model[1]).update(odd=[n := 10**5000, (n,), {n}, {n: 0, (n,): 0}, range(n)]),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*weight_norm.*deprecated")
+@pytest.mark.parametrize("in_place", [True, False])
+@pytest.mark.parametrize("grad", [True, False])
+@pytest.mark.parametrize("kind", NO_KEYS)
+def test_what_is_no_key_stops_no_hand_over(kind, grad, in_place):
+    def made():
+        model = torch.nn.Sequential(torch.nn.Linear(2, 2), layer := Counting(in_place))
+        return model, layer, Unsaved([NO_KEYS[kind](model) or model])
+
+    (model, _, peer), (_, layer, own) = made(), made()
+    peer.save()
+    with torch.set_grad_enabled(grad):
+        model(torch.ones(2, 2))
+    own.load(*unpack(Packed((saved := peer.save())[0], dict(enumerate(saved[1]))).whole()))
+    assert layer.passes == 1
+
+
+@pytest.mark.parametrize("keys", [lambda m: (m.a, m.b), lambda m: m.a.view(2, 1), lambda m: (10**5000, 10**5000 + 1)])
+def test_which_buffer_an_attribute_names_is_a_key_and_so_is_a_huge_number(keys):
+    def made():
+        root = holding(a=torch.arange(2), b=torch.arange(2))
+        root.child, root.key = holding(cache=torch.zeros(())), keys(root)[0]
+        return root, Unsaved([root])
+
+    (root, peer), (own_root, own) = made(), made()
+    peer.save()
+    root.key, root.child.cache = keys(root)[1], torch.ones(())
+    index, tensors = peer.save()
+    own.load(index, dict(enumerate(tensors)))
+    assert own_root.child.cache == 0
+
+
+def test_a_long_text_is_not_read_whole(monkeypatch):
+    sizes = []
+    monkeypatch.setattr("braid.torch.elastic._keys.digest", lambda value: sizes.append(len(repr(value))) or 0)
+    Keys([holding({"text": (text := "x" * 10**7), "bytes": text.encode(), "set": {text}})])
+    assert 0 < max(sizes) < 10**6
+
+
+def test_a_module_that_keeps_a_written_buffer_keeps_its_others_and_those_that_it_shares():
+    def made(seed):
+        root, random = holding({"key": 0}), torch.tensor(seed)
+        root.layer, root.sharer = holding(random=random, cache=random.clone()), holding(random=random, other=random.clone())
+        root.apart = holding(random=random.clone())
+        return root, Unsaved([root])
+
+    (root, peer), (own_root, own) = made(1), made(2)
+    peer.save()
+    root.key, root.layer.cache = 1, root.layer.random + 10
+    index, tensors = peer.save()
+    own.load(index, dict(enumerate(tensors)))
+    assert [int(buffer) for buffer in own_root.buffers()] == [2, 2, 2, 1]

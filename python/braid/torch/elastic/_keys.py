@@ -11,9 +11,10 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.nn.parallel import DistributedDataParallel
+from torch.utils.weak import WeakIdKeyDictionary
 
-from .._compat.modules import RECORDERS_MARK
+from .._compat.buffers import slots
+from .._compat.modules import RECORDERS_MARK, set_by_pytorch
 from .._compat.tensors import is_plain
 from .._data._staging import local
 from .._models._guard import digest
@@ -26,7 +27,7 @@ Place = tuple[str, str]
 NOT_OWN = {*vars(torch.nn.Module()), RECORDERS_MARK}
 _CONSTANTS = *SCALARS, range, enum.Enum, PurePath, torch.dtype, np.generic
 # A key is small, and a module may hold a data set. The shallowest values come first.
-_MOST_ITEMS, _MOST_VALUES = 1 << 12, 1 << 17
+_MOST_ITEMS, _MOST_VALUES, _MOST_LETTERS = 1 << 12, 1 << 17, 1 << 16
 _ABSENT = -1
 
 
@@ -35,7 +36,22 @@ class Keys:
 
     def __init__(self, models: Iterable[torch.nn.Module]) -> None:
         self._models = list(models)
+        self._buffers = WeakIdKeyDictionary()  # the names of those that there are now, by tensor and by memory
+        for number, model in enumerate(self._models):
+            for name, (module, key) in (slots(model, persistent=True) | slots(model, persistent=False)).items():
+                if (buffer := getattr(module, key)) is not None and can_travel(buffer):
+                    self._buffers[buffer] = f"{number}.{name}"
+                    if (memory := local(buffer).untyped_storage()).nbytes() == local(buffer).nbytes:
+                        self._buffers[memory] = f"{number}.{name}"
         self._first = self._now()
+
+    def as_alias(self, value: Any) -> object:
+        """Which part of which buffer it is, if any. Its values follow that buffer's, so they are no key."""
+        if not issubclass(type(value), Tensor) or not can_travel(value):
+            return None
+        own = local(value)
+        name = self._buffers.get(value) or self._buffers.get(own.untyped_storage())
+        return name and (name, own.storage_offset(), tuple(own.shape))
 
     def changes(self) -> dict[Place, int]:
         return self._changed(self._now())
@@ -55,16 +71,13 @@ class Keys:
     def _now(self) -> dict[Place, int]:
         modules = {f"{i}.{name}": module for i, model in enumerate(self._models) for name, module in model.named_modules()}
         todo = deque(
-            (name, f"{name.rstrip('.')}.{key}", value)
-            for name, module in modules.items()
-            if not isinstance(module, DistributedDataParallel)  # whose attributes follow its passes
-            for key, value in _items(module)
+            (name, f"{name.rstrip('.')}.{key}", value) for name, module in modules.items() for key, value in _items(module)
         )
         found: dict[Place, int] = {}
         seen: dict[int, Any] = {id(module): module for module in modules.values()}
         while todo:
             holder, path, value = todo.popleft()
-            found[holder, path] = digest(_outline(value))
+            found[holder, path] = digest(self.as_alias(value) or _outline(value))
             if id(value) not in seen and len(found) + len(todo) < _MOST_VALUES and (items := _items(value)):
                 if not isinstance(value, tuple):  # whether equal ones are one object is chance
                     seen[id(value)] = value
@@ -89,12 +102,28 @@ def _outline(value: Any) -> object:
         is_data = can_travel(value) and not value.requires_grad and not isinstance(value, torch.nn.Parameter)
         return (value.shape, value.numel() <= _MOST_ITEMS and digest(value)) if is_data else None
     if isinstance(value, np.ndarray):
-        return value.shape, value.size <= _MOST_ITEMS and not value.dtype.hasobject and value.tobytes()
+        return value.shape, value.size <= _MOST_ITEMS and not value.dtype.hasobject and np.asarray(value).tobytes()
     if isinstance(value, (set, frozenset)):
-        return len(value), len(value) <= _MOST_ITEMS and sorted(repr(item) for item in list(value) if _is_constant(item))
+        return len(value), len(value) <= _MOST_ITEMS and sorted(repr(_brief(item)) for item in list(value) if _is_constant(item))
     if isinstance(value, (dict, list, tuple, deque)):
         return len(value)
-    return value if _is_constant(value) else type(value).__name__
+    return _brief(value) if _is_constant(value) else type(value).__name__
+
+
+def printable(constant: Any) -> object:
+    """Python refuses to write an integer of thousands of digits in decimal."""
+    if isinstance(constant, range):
+        return "range", *map(printable, (constant.start, constant.stop, constant.step))
+    return ("int", hex(constant)) if isinstance(constant, int) and constant.bit_length() > 64 else constant
+
+
+def _brief(constant: Any) -> object:
+    """A long text goes by its length and its ends."""
+    if type(constant) is tuple:
+        return tuple(map(_brief, constant))
+    if isinstance(constant, (str, bytes)) and len(constant) > _MOST_LETTERS:
+        return len(constant), constant[: _MOST_LETTERS // 2], constant[-_MOST_LETTERS // 2 :]
+    return printable(constant)
 
 
 def _is_constant(value: Any) -> bool:
@@ -105,10 +134,11 @@ def _items(value: Any) -> list[tuple[Any, Any]]:
     if type(value) in weakref.ProxyTypes or isinstance(value, (*_CONSTANTS, Tensor)):
         return []
     if isinstance(value, torch.nn.Module):
-        return [item for item in attributes(value).items() if item[0] not in NOT_OWN]
+        not_own = NOT_OWN | set_by_pytorch(value)
+        return [item for item in attributes(value).items() if item[0] not in not_own]
     if isinstance(value, dict):
         items = list(dict.items(value)) if len(value) <= _MOST_ITEMS else []
-        return [(key if _is_constant(key) else f"#{number}", item) for number, (key, item) in enumerate(items)]
+        return [(_brief(key) if _is_constant(key) else f"#{number}", item) for number, (key, item) in enumerate(items)]
     if isinstance(value, (list, tuple, deque)):
         return list(enumerate(list(value))) if len(value) <= _MOST_ITEMS else []
     return list(attributes(value).items()) if is_object(value) else []

@@ -16,7 +16,7 @@ from .._compat.buffers import slots
 from .._data._staging import local
 from .._layout import log
 from .._models._guard import digest
-from ._keys import NOT_OWN, Keys, Place, can_travel
+from ._keys import NOT_OWN, Keys, Place, can_travel, printable
 
 Tensor = torch.Tensor
 Modules = dict[str, tuple[int, dict[str, tuple[int, bool, int | None]]]]
@@ -68,7 +68,7 @@ class Unsaved:
         index: Modules = {}
         tensors: list[Tensor] = []
         for name, module, buffers in self._all():
-            if (likeness := _likeness(module, buffers)) is None:
+            if (likeness := _likeness(module, buffers, keys)) is None:
                 continue
             index[name] = likeness, {}
             for key, buffer in buffers.items():
@@ -85,16 +85,23 @@ class Unsaved:
         """One that was replaced is replaced here too, since its module may keep the original to go back to."""
         modules, changes = index
         doubtful = self._doubtful(modules, tensors, self._begin().unlike(changes))
-        for name, module, buffers in self._takers(modules):
+        alike = self._takers(modules, set())
+        reasons = {
+            name: doubtful[id(buffer)]
+            for name, _, buffers in alike
+            for key, buffer in buffers.items()
+            if id(buffer) in doubtful and digest(local(buffer)) != digest(tensors[modules[name][1][key][0]])
+        }
+        for name, _, buffers in alike:
+            if name in reasons:
+                kept = ", ".join(f"{name.rstrip('.')}.{key}".partition(".")[2] for key in buffers)
+                log.warning(_KEPT, kept, reasons[name].partition(".")[2])
+        for name, module, buffers in self._takers(modules, set(reasons)) if reasons else alike:
             for key, buffer in buffers.items():
                 place, was_replaced, first = modules[name][1][key]
                 own, theirs = local(buffer), tensors[place]
-                is_equal = digest(own) == digest(theirs)
-                if not is_equal and id(buffer) in doubtful:
-                    log.warning(_KEPT, f"{name.rstrip('.')}.{key}".partition(".")[2], doubtful[id(buffer)].partition(".")[2])
-                    continue
                 self._first[name, key] = first
-                if is_equal:
+                if digest(own) == digest(theirs):
                     continue
                 if own is buffer and (was_replaced or 0 in own.stride()):
                     tensors[place] = theirs.to(own.device)
@@ -123,10 +130,11 @@ class Unsaved:
                     break
         return doubtful
 
-    def _takers(self, index: Modules) -> list[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
+    def _takers(self, index: Modules, keepers: set[str]) -> list[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
         """The modules that are like their peers, and share no buffer with one that keeps its own."""
-        everyone = list(self._all())
-        names = {name for name, module, buffers in everyone if name in index and index[name][0] == _likeness(module, buffers)}
+        everyone, keys = list(self._all()), self._begin()
+        names = {name for name, module, own in everyone if name in index and index[name][0] == _likeness(module, own, keys)}
+        names -= keepers
         while True:
             kept = {id(buffer) for name, _, buffers in everyone if name not in names for buffer in buffers.values()}
             bound = {name for name, _, buffers in everyone if name in names and not kept.isdisjoint(map(id, buffers.values()))}
@@ -135,24 +143,24 @@ class Unsaved:
             names -= bound
 
 
-def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor]) -> int | None:
+def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor], keys: Keys) -> int | None:
     """A number for the buffers' shapes and types and the values in the module's attributes, or None if a buffer cannot travel."""
     if not all(map(can_travel, buffers.values())):
         return None
     shapes = sorted((key, tuple(local(buffer).shape), str(buffer.dtype)) for key, buffer in buffers.items())
-    values = {key: _values(value) for key, value in vars(module).items() if key not in NOT_OWN}
+    values = {key: _values(value, keys) for key, value in vars(module).items() if key not in NOT_OWN}
     # Those without values are left out, since FSDP2's have random names.
     return digest((shapes, sorted(item for item in values.items() if item[1])))
 
 
-def _values(value: Any, within: tuple[int, ...] = ()) -> list[int]:
+def _values(value: Any, keys: Keys, within: tuple[int, ...] = ()) -> list[int]:
     """Digests of the plain values in it. Other objects give none, since they may differ between any two processes."""
     if isinstance(value, Tensor):
-        return [digest((tuple(value.shape), digest(value)))] if can_travel(value) else []
+        return [digest(keys.as_alias(value) or (tuple(value.shape), digest(value)))] if can_travel(value) else []
     if isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        return [digest((value.shape, value.tobytes()))]
+        return [digest((value.shape, np.asarray(value).tobytes(), np.ma.getmask(value).tobytes()))]
     if isinstance(value, (int, float, complex, str, bytes, range, enum.Enum, torch.dtype, np.generic)):
-        return [digest(value)]
+        return [digest(printable(value))]
     if id(value) in within:
         return []
     within = *within, id(value)
@@ -160,5 +168,5 @@ def _values(value: Any, within: tuple[int, ...] = ()) -> list[int]:
         value = getattr(value, "__dict__", {})
     if isinstance(value, (dict, set, frozenset)):
         items = value.items() if isinstance(value, dict) else value
-        return sorted(digest(found) for item in items if (found := _values(item, within)))
-    return [number for item in value for number in _values(item, within)] if isinstance(value, (list, tuple)) else []
+        return sorted(digest(found) for item in items if (found := _values(item, keys, within)))
+    return [number for item in value for number in _values(item, keys, within)] if isinstance(value, (list, tuple)) else []

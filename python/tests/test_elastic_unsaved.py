@@ -263,6 +263,7 @@ class Member:
         parent = holding(count=torch.zeros(()))
         parent.layer, parent.sibling = self.layer, sibling
         root = holding({"site": site, "settings": Settings(pid=site, inner=[Settings()]), "notes": {}})
+        root.features = self.features = holding(random=drawn(site))
         root.parent, self.count, self.kind = parent, parent.count, kind
         holders = root, parent, sibling, self.layer.child, root.settings.inner[0], self.layer.settings, root.notes, other
         holder = holders[self.PLACES.index(place)]
@@ -294,9 +295,11 @@ def test_a_cache_keeps_to_its_key_through_drawn_returns(place):
                 continue
             if draw.random() < 0.5:
                 members[own] = Member(SITES[own], place, kind)
+            before = [[buffer.tolist() for buffer in members[number].layer.buffers()] for number in (own, peer)]
             members[own].load(members[peer])
+            assert [buffer.tolist() for buffer in members[own].layer.buffers()] in before, seed
             assert members[own].layer.cache.tolist() == [members[own].key] * 2, seed
-            assert members[own].layer.random.equal(drawn(SITES[0])), seed
+            assert members[own].features.random.equal(drawn(SITES[0])), seed
 
 
 def after_a_count(change):

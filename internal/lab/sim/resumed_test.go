@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transfer"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -71,5 +72,30 @@ func TestWhatOneReceiverKeptOfAnotherVersionFailsNoOther(t *testing.T) {
 			}
 			s.check()
 		})
+	}
+}
+
+func TestAReceiverThatResumesDoesNotWaitForANewNeighbour(t *testing.T) {
+	known.Issue(t, "resumer-waits-for-a-new-neighbour", "beside a new neighbour, the last tenth took")
+	lastTenth := func(hosts int) time.Duration {
+		s := begin(t, cluster(2, 1, 2))
+		s.wait(2 * time.Second)
+		origin := s.hostAt[0][0]
+		object := s.offer(origin.process, 60e6, s.hostAt[1][:hosts])
+		resumer, start := object.receivers[0], s.now
+		for at := 0; at < object.size; at += wire.ChunkSize {
+			object.shelves[resumer].stored[int64(at)] = at < object.size/10*9
+		}
+		s.await(patience, func() error {
+			object.invite()
+			if o := object.objects[resumer.process]; o == nil || !o.Whole() {
+				return fmt.Errorf("%v has no copy", resumer)
+			}
+			return nil
+		})
+		return s.now - start
+	}
+	if alone, beside := lastTenth(1), lastTenth(2); beside > alone*3/2 {
+		t.Errorf("beside a new neighbour, the last tenth took %v, and alone %v", beside, alone)
 	}
 }

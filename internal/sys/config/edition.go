@@ -52,7 +52,7 @@ func readSiteIDs(path string) (given mesh.Numbering, err error) {
 		_, err = decodeYAML(data, &byID)
 	}
 	if err != nil {
-		return given, fmt.Errorf("%s: %w", path, err)
+		return given, fmt.Errorf("%s: %w; restore it from a backup, or delete it, which forgets the ids of removed sites", path, err)
 	}
 	for id := range given {
 		given[id] = byID[id]

@@ -42,6 +42,9 @@ func (s *Store) Export(site string, roles []pki.Role) ([]NodeFolder, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w; restore the folder, or run braid cert revoke %v and then braid cert issue %[2]v", err, id)
 		}
+		if err := s.checkFolder(id, folder); err != nil {
+			return nil, err
+		}
 		folder.Expiry = status.Expiry
 		if time.Now().After(folder.Expiry) { // its machine may have a good one, if this directory is a backup
 			return nil, fmt.Errorf("the certificate of %v has expired, so it could not start; run braid cert renew --all first", id)
@@ -66,6 +69,37 @@ func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
 	}
 	folder.Files[nodeName] = seal(unseal(folder.Files[nodeName]))
 	return folder, nil
+}
+
+// checkFolder refuses a file that the node could not start from, since it would replace what may be the only good copy.
+func (s *Store) checkFolder(id pki.Identity, folder NodeFolder) error {
+	if err := checkSettingsOf(id, unseal(folder.Files[nodeName])); err != nil {
+		return fmt.Errorf("%s: %w; correct it, or copy it back from its machine. If no copy is left, delete it, and braid cert issue %v makes one with default settings",
+			s.nodePath(id, nodeName), err, id)
+	}
+	cert, err := s.authority.IssuedTo(id, folder.Files[certificateName])
+	if err != nil {
+		return fmt.Errorf("%s: %w; copy it back from its machine, or delete it and run braid cert issue %v", s.nodePath(id, certificateName), err, id)
+	}
+	if err := pki.CheckKey(folder.Files[keyName], cert); err != nil {
+		return s.keyError(id, err)
+	}
+	return nil
+}
+
+func checkSettingsOf(id pki.Identity, data []byte) error {
+	settings, err := parseNode(data)
+	if err != nil {
+		return err
+	}
+	named := settings.identity()
+	if octal, differs := asOctal(settings.written["id"]); differs && id.ID == octal { // as loadNode reads it
+		named.ID = octal
+	}
+	if named != id {
+		return fmt.Errorf("role, site, id: it is for %v", named)
+	}
+	return nil
 }
 
 // An archive cannot leave a file alone, so the next export would undo an edit of the node file that it sent. That copy

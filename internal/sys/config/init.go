@@ -68,9 +68,12 @@ func Init(given *Cluster, dir string) error {
 	return cmp.Or(s.Publish(), s.checkNoneLost())
 }
 
-// lastPublished opens dir and returns its newest cluster file. Both are nil if there is none.
+// lastPublished opens dir and returns its newest cluster file. Both are nil if it has never had one.
 func lastPublished(dir string) (*Store, *Cluster, error) {
-	if missing(filepath.Join(dir, authorityFolder, clusterName)) {
+	folder := filepath.Join(dir, authorityFolder)
+	issued, _ := os.ReadDir(filepath.Join(folder, issuedFolder))              // a new directory has no such folder
+	used := !missing(filepath.Join(folder, authorityName)) && len(issued) > 0 // Init writes the file before it issues any
+	if !used && missing(filepath.Join(folder, clusterName)) {
 		return nil, nil, nil
 	}
 	s, err := OpenStore(dir)

@@ -51,7 +51,7 @@ func OpenStore(dir string) (*Store, error) {
 	s := &Store{dir: dir}
 	files := make(map[string][]byte)
 	var err error
-	for _, name := range []string{authorityName, authorityKeyName, revocationsName, clusterName} {
+	for _, name := range []string{authorityName, authorityKeyName, revocationsName} {
 		files[name], err = os.ReadFile(s.authorityPath(name))
 		if err != nil {
 			return nil, fmt.Errorf("%w; give the directory that braid init wrote, with its ca folder", err)
@@ -65,10 +65,12 @@ func OpenStore(dir string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; restore it from any node's folder", s.authorityPath(revocationsName), err)
 	}
-	s.clusterYAML = files[clusterName]
-	s.cluster, err = parsePublished(s.authorityPath(clusterName), s.clusterYAML)
+	s.clusterYAML, err = os.ReadFile(s.authorityPath(clusterName))
+	if err == nil {
+		s.cluster, err = parsePublished(s.authorityPath(clusterName), s.clusterYAML)
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; restore it from a running node, or any node's folder", err)
 	}
 	return s, s.learnFromFolders()
 }
@@ -135,10 +137,18 @@ func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("renew %s: %w; restore its folder, or run braid cert issue for a new key", id, err)
 	}
+	if err := pki.CheckKey(key, nil); err != nil {
+		return s.keyError(id, err)
+	}
 	if err := s.certify(id, key, lifetime); err != nil {
 		return fmt.Errorf("renew %s: %w", id, err)
 	}
 	return nil
+}
+
+func (s *Store) keyError(id pki.Identity, flaw error) error {
+	return fmt.Errorf("%s: %w; copy it and %s back from their machine, or run braid cert revoke %v and then braid cert issue %[4]v",
+		s.nodePath(id, keyName), flaw, certificateName, id)
 }
 
 // Revoke ends every certificate ever issued to the nodes, even one that it has no record of, and puts the new

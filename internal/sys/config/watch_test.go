@@ -101,6 +101,8 @@ func TestWatchFollowsTheClusterFile(t *testing.T) {
 		check(t, replaceFile(w.node.path(clusterName), []byte("sites: 3")))
 		poll(3)
 		w.wantLogged(t, "ignoring a bad file", 1)
+		wantError(t, Init(testCluster(), w.dir), w.node.path(clusterName), "delete it")
+		check(t, os.Remove(w.node.path(clusterName)))
 
 		reordered := testCluster()
 		slices.Reverse(reordered.Sites)

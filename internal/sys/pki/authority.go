@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -146,6 +147,18 @@ func (a *Authority) Signed(cert *x509.Certificate) bool {
 	return cert.CheckSignatureFrom(a.cert) == nil
 }
 
+// IssuedTo reads a certificate, and checks that the authority gave it to id, at whatever time.
+func (a *Authority) IssuedTo(id Identity, certPEM []byte) (*x509.Certificate, error) {
+	cert, err := parseCertificate(certPEM)
+	if err != nil {
+		return nil, err
+	}
+	if holder, err := IdentityOf(cert); err != nil || holder != id || !a.Signed(cert) {
+		return nil, fmt.Errorf("this cluster's authority did not issue it to %s", id)
+	}
+	return cert, nil
+}
+
 // Revocations is a signed list of certificates whose keys no node may accept. It is never modified.
 type Revocations struct {
 	list *x509.RevocationList
@@ -169,28 +182,43 @@ func (a *Authority) ParseRevocations(data []byte) (*Revocations, error) {
 	return all, nil
 }
 
-// parseAllRevocations reads one list or more, as when a new one has been appended to the old. With an error it returns those before the bad one.
-func parseAllRevocations(data []byte, authority *x509.Certificate) (lists []*Revocations, err error) {
+const revocationsBegin, revocationsEnd = "-----BEGIN " + revocationsBlock, "-----END " + revocationsBlock
+
+// parseAllRevocations reads one list or more, as when a new one has been appended to the old. With an error it still returns every sound one.
+func parseAllRevocations(data []byte, authority *x509.Certificate) (lists []*Revocations, flaw error) {
 	// Cut apart first, since pem.Decode passes over a damaged block.
-	const begin = "-----BEGIN " + revocationsBlock
-	for _, block := range strings.Split(string(data), begin)[1:] {
-		list, err := parseRevocations([]byte(begin+block), authority)
-		if err != nil {
-			return lists, err
+	blocks := strings.Split(string(data), revocationsBegin)
+	flaw = checkNotes(blocks[0])
+	for _, block := range blocks[1:] {
+		der, notes, err := decode(revocationsBlock, []byte(revocationsBegin+block))
+		var list *Revocations
+		if err == nil {
+			list, err = parseRevocations(der, authority)
 		}
-		lists = append(lists, list)
+		if err == nil {
+			lists = append(lists, list)
+		}
+		flaw = cmp.Or(flaw, err, checkNotes(string(notes)))
 	}
-	if len(lists) == 0 {
+	if len(blocks) == 1 {
 		return nil, fmt.Errorf("no %s block in PEM form", revocationsBlock)
 	}
-	return lists, nil
+	return lists, flaw
 }
 
-func parseRevocations(data []byte, authority *x509.Certificate) (*Revocations, error) {
-	der, _, err := decode(revocationsBlock, data)
-	if err != nil {
-		return nil, err
+// checkNotes refuses text beside a list if it is what is left of another: zeros, a last line, or the start of a first. A line of dashes is a note.
+func checkNotes(text string) error {
+	for line := range strings.Lines(text) {
+		trimmed := strings.TrimRight(line, "\r\n")
+		cut := strings.HasPrefix(revocationsBegin, trimmed) && (trimmed == line || strings.Trim(trimmed, "-") != "")
+		if cut || strings.Contains(line, "\x00") || strings.Contains(line, revocationsEnd) {
+			return errors.New("one of its lists is damaged or cut short")
+		}
 	}
+	return nil
+}
+
+func parseRevocations(der []byte, authority *x509.Certificate) (*Revocations, error) {
 	list, err := x509.ParseRevocationList(der)
 	if err != nil {
 		return nil, err

@@ -84,6 +84,15 @@ func parseKey(data []byte) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
+// CheckKey reports whether a key can be read, and is that of cert unless that is nil.
+func CheckKey(keyPEM []byte, cert *x509.Certificate) error {
+	key, err := parseKey(keyPEM)
+	if err == nil && cert != nil && !holdsKey(cert, key) {
+		return errors.New("it is not its certificate's key")
+	}
+	return err
+}
+
 func holdsKey(cert *x509.Certificate, key ed25519.PrivateKey) bool {
 	return key.Public().(ed25519.PublicKey).Equal(cert.PublicKey)
 }

@@ -70,10 +70,14 @@ func (r *revoked) check(cert *x509.Certificate) error {
 	return nil
 }
 
-// SetRevocations takes in the node's own list. What was revoked before stays so. It is an error if the list is only an older one.
+// SetRevocations takes in the node's own list. What was revoked before stays so. It is an error if the list is only an older one,
+// or if any in the file is damaged, though the others count.
 func (c *Credentials) SetRevocations(data []byte) error {
 	lists, err := parseAllRevocations(data, c.authority)
 	if err != nil {
+		for _, list := range lists {
+			c.revoked.add(list)
+		}
 		return err
 	}
 	r, next, grew := &c.revoked, lists[0], false
@@ -128,7 +132,7 @@ func (c *Credentials) AllRevocations() (all []byte) {
 	return all
 }
 
-// LearnRevocations takes in a peer's lists, up to any that the authority has not signed.
+// LearnRevocations takes in a peer's lists, but for any that is damaged or that the authority has not signed.
 func (c *Credentials) LearnRevocations(all []byte) error {
 	lists, err := parseAllRevocations(all, c.authority)
 	for _, list := range lists {

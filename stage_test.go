@@ -31,6 +31,7 @@ type stage struct {
 	revision uint32          // of the cluster file
 	old      bool            // or with old ones
 	reserves bool            // pupils that are left out share their states before they catch up
+	compute  func(*pupil)    // if set, a pupil calls it before each turn
 
 	mu        sync.Mutex
 	actors    []*actor // every process so far; a host's traffic goes to the last that is plugged in
@@ -291,6 +292,7 @@ type pupil struct {
 	job         *Job
 	run         *run
 	sums        string
+	fetched     bool // CatchUp has given it a state
 	last, ended error
 }
 
@@ -318,6 +320,9 @@ func (a *actor) train(cfg JobConfig, padding int) *pupil {
 			p.run = a.stage.noteRun(job)
 		}
 		for err == nil {
+			if a.stage.compute != nil {
+				a.stage.compute(p)
+			}
 			err = p.step(input, padding)
 			p.note(func() { p.last = err })
 			if _, aborted := errors.AsType[*AbortedError](err); aborted || errors.Is(err, ErrExcluded) {
@@ -342,7 +347,7 @@ func (p *pupil) step(input int64, padding int) error {
 		}
 		states, err := job.CatchUp(ctx)
 		if err == nil {
-			p.note(func() { p.sums = string(states[number][padding:]) })
+			p.note(func() { p.sums, p.fetched = string(states[number][padding:]), true })
 		}
 		return err
 	}

@@ -1,0 +1,101 @@
+package braid
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// lull is a job of two sites in which b has been left out, and has caught up. Every host computes, so b has not asked for a seat.
+type lull struct {
+	*stage
+	cfg            JobConfig
+	a0, a1, b0, b1 *pupil
+	end            func() // they all go on
+}
+
+func performLull(t *testing.T, minSites int, play func(*lull)) {
+	perform(t, 2, 2, func(s *stage) {
+		var begun atomic.Bool
+		over := make(chan struct{})
+		s.far, s.reserves = mesh.SetOf(1), true
+		s.compute = func(p *pupil) {
+			if p.fetched || begun.Load() {
+				begun.Store(true)
+				<-over
+			}
+		}
+		l := &lull{stage: s, end: sync.OnceFunc(func() { close(over) })}
+		defer l.end()
+		l.cfg = JobConfig{Name: "run", MinSites: minSites, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+		l.a0, l.a1, l.b0, l.b1 = s.train(0, 0, l.cfg), s.train(0, 1, l.cfg), s.train(1, 0, l.cfg), s.train(1, 1, l.cfg)
+		s.goOn(l.a0, l.b0)
+		l.restart(&l.b1)
+		s.until("b has caught up", begun.Load, l.b0, l.b1)
+		time.Sleep(2 * time.Second)
+		if commits := len(l.a0.past()); len(l.b0.past()) != commits || len(l.b1.past()) != commits {
+			s.Fatal("b is not level:", l.a0, l.b0, l.b1)
+		}
+		play(l)
+	})
+}
+
+func (l *lull) restart(p **pupil) {
+	self := (*p).core.Self()
+	(*p).kill()
+	*p = l.train(self.Site, int(self.ID), l.cfg)
+}
+
+// survives ends the lull, and fails unless all go on from the last commit.
+func (l *lull) survives() {
+	l.Helper()
+	l.end()
+	time.Sleep(10 * time.Second)
+	if err := l.a0.err(); err != nil {
+		l.Fatalf("live hosts have every part, and a0 is told %v", err)
+	}
+	l.goOn(l.a0, l.b0)
+	l.goOn(l.a1, l.b1)
+}
+
+// outages has ways to put b out of touch. Each returns what ends it.
+var outages = map[string]func(*lull) func(){
+	"cut":       func(l *lull) func() { l.split(1); return func() { l.split() } },
+	"b0 paused": func(l *lull) func() { return l.b0.unplug() },
+	"b1 paused": func(l *lull) func() { return l.b1.unplug() },
+}
+
+func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
+	known.Issue(t, "short-outage-loses-a-caught-up-site", "live hosts have every part, and a0 is told .*job is lost")
+	for name, begin := range outages {
+		t.Run(name, func(t *testing.T) {
+			performLull(t, 1, func(l *lull) {
+				mend := begin(l)
+				time.Sleep(2 * time.Second)
+				l.restart(&l.a1)
+				time.Sleep(2 * time.Second)
+				mend()
+				l.survives()
+			})
+		})
+	}
+}
+
+func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T) {
+	known.Issue(t, "caught-up-host-is-not-counted", "live hosts have every part, and a0 is told .*job is lost")
+	for minSites := 1; minSites <= 2; minSites++ {
+		t.Run("", func(t *testing.T) {
+			performLull(t, minSites, func(l *lull) {
+				l.restart(&l.b0)
+				time.Sleep(3 * time.Second)
+				l.restart(&l.a1)
+				time.Sleep(2 * time.Second)
+				l.survives()
+			})
+		})
+	}
+}

@@ -1,6 +1,11 @@
 package braid
 
 import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,7 +75,6 @@ var outages = map[string]func(*lull) func(){
 }
 
 func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
-	known.Issue(t, "short-outage-loses-a-caught-up-site", "live hosts have every part, and a0 is told .*job is lost")
 	for name, begin := range outages {
 		t.Run(name, func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {
@@ -83,6 +87,97 @@ func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// b is silent for 25 s at most. The callers come back at any time, so a may abort steps while it waits.
+func TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
+			performLull(t, 1, func(l *lull) {
+				mend := outages[slices.Sorted(maps.Keys(outages))[seed%3]](l)
+				time.Sleep(upTo(5 * time.Second))
+				l.restart(&l.a1)
+				time.AfterFunc(upTo(20*time.Second), l.end)
+				time.Sleep(upTo(20 * time.Second))
+				mend()
+				l.survives()
+			})
+		})
+	}
+}
+
+func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
+	for name, begin := range outages {
+		t.Run(name, func(t *testing.T) {
+			performLull(t, 1, func(l *lull) {
+				mend := begin(l)
+				time.Sleep(2 * time.Second)
+				l.restart(&l.a1)
+				l.end()
+				time.Sleep(35 * time.Second)
+				if !errors.Is(l.a0.err(), ErrJobLost) || !errors.Is(l.a1.err(), ErrJobLost) {
+					l.Fatal("a has not been told:", l.a0, l.a1)
+				}
+				mend()
+				l.ends(l.b0, ErrJobLost)
+				l.ends(l.b1, ErrJobLost)
+			})
+		})
+	}
+}
+
+// b has the state from before a's last commits, and must not go on from that.
+func TestASiteThatHadCaughtUpDoesNotReviveAnOlderState(t *testing.T) {
+	for name, leave := range map[string]func(*lull){"restart": func(l *lull) { l.restart(&l.a1) }, "close": (*lull).closeA} {
+		t.Run(name, func(t *testing.T) {
+			performLull(t, 1, func(l *lull) {
+				l.split(1)
+				l.end()
+				l.goOn(l.a0)
+				leave(l)
+				time.Sleep(5 * time.Second)
+				l.split()
+				l.ends(l.b0, ErrJobLost)
+				l.ends(l.b1, ErrJobLost)
+				if len(l.b0.past()) > len(l.a0.past()) || !slices.Equal(l.b0.past(), l.a0.past()[:len(l.b0.past())]) {
+					l.Fatal("there are two pasts:", l.a0.past(), l.b0.past())
+				}
+			})
+		})
+	}
+}
+
+func (l *lull) closeA() {
+	together(2, func(i int) { []*pupil{l.a0, l.a1}[i].joined().Close() })
+}
+
+func closeAmid(t *testing.T, outage string) {
+	performLull(t, 1, func(l *lull) {
+		mend := outages[outage](l)
+		time.Sleep(2 * time.Second)
+		l.closeA()
+		time.Sleep(2 * time.Second)
+		mend()
+		l.end()
+		time.Sleep(10 * time.Second)
+		if err := l.b0.err(); err != nil {
+			l.Fatalf("b has every commit, and is told %v", err)
+		}
+		l.goOn(l.b0)
+		l.goOn(l.b1)
+	})
+}
+
+func TestAJobOutlivesALastMemberThatClosesWhileASiteThatHasCaughtUpIsSilent(t *testing.T) {
+	closeAmid(t, "cut")
+	closeAmid(t, "b0 paused")
+}
+
+func TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused(t *testing.T) {
+	known.Issue(t, "short-outage-loses-a-caught-up-site", "b has every commit, and is told .*job is lost")
+	closeAmid(t, "b1 paused")
 }
 
 func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T) {

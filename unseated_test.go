@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -38,7 +37,6 @@ func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
 
 // a has committed alone, so b keeps no reserve. b's word that it has the state again is on its way.
 func TestAJobOutlivesALastMemberThatLosesAHostAsAnotherSiteCatchesUp(t *testing.T) {
-	known.Issue(t, "fetched-state-is-not-counted", "b has every commit, and is told .*job is lost")
 	perform(t, 2, 2, func(s *stage) {
 		s.far, s.reserves = mesh.SetOf(1), true
 		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}

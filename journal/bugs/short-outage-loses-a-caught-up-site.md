@@ -3,4 +3,11 @@
 - **Found by:** an independent check of the core, on real processes.
 - **Showed as:** Two sites of two hosts, with `MinSites` 1. b had been left out and had caught up. While it computed, its link was cut or one of its hosts was paused for 4 s, and a1 restarted. Every host got `ErrJobLost` about a second later.
 - **Cause:** `survivesWith` counted a site that had missed a commit only if it was heard, with an offer, at that instant. So the last member ended the job with a view that had no seats.
-- **Test:** `TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp` is expected to fail.
+- **Fix:** Such a view is put off (`awaitsOutsider`) until every site that is catching up has spoken for all its hosts, at least `Patience` after the view was first wanted, or for 30 s. If one has the state, the members abdicate as before.
+  A first host that is leaving cannot wait. It takes a silent site's last word, if that was of the last commit, and abdicates.
+- **Why it is safe:** The wait only delays a view, and one timer ends it, across rounds. To abdicate on an old word leaves the job as the first host's death would. No rule changes of who may revive a job, or from which state.
+- **Cost:** While a site is catching up, a true loss is said `Patience` later, or up to 30 s later if a host of that site is silent. Steps may abort with *too few sites* meanwhile. No message changes.
+- **Not done:** Abdicating whenever a site might have the state is a smaller rule. But by reading, a site that has caught up counts its own silent host without limit (`inReserve`), so a loss would become a wait for a dead host.
+- **Open:** For that reason a first host that calls `Close` still ends the job if the other site's last word had no offer, as when one of its hosts is paused, or did not yet tell of the state.
+- **Tests,** in `caughtup_test.go`: `TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp`, `TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp` and `TestAJobOutlivesALastMemberThatClosesWhileASiteThatHasCaughtUpIsSilent`.
+  Two more check that the wait ends, and that no older state is revived. `TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused` is expected to fail.

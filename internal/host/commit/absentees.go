@@ -32,6 +32,28 @@ func (d *delegate) awaitsMember(a *assembly) bool {
 	return false
 }
 
+// awaitsOutsider reports whether a view with no seats, which ends the job, is to be put off, because a site that
+// is catching up may have the whole state. That site must speak for all its hosts, once what was on its way to them has had
+// time to come. It gets keepTime for that. A delegate that is leaving cannot wait.
+func (d *delegate) awaitsOutsider() bool {
+	e, p := d.host, d.host.post
+	since := firstTime(&d.endingAt, p.now)
+	if p.leaving || e.record.steps.finished() || p.now.Sub(since) >= keepTime {
+		return false
+	}
+	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		answered := p.hears(c) && c.latest.offer.id != 0 && c.heard.Sub(since) >= e.cfg.Patience
+		return d.catchesUp(c) && !answered
+	})
+}
+
+// catchesUp reports whether a site with no seat has lately said so.
+func (d *delegate) catchesUp(c *contact) bool {
+	p, n := d.host.post, c.last
+	return n != nil && n.record.job == p.record.job && n.failure == healthy && !n.leaving && (n.standing.wants != 0 || n.standing.late) &&
+		!p.record.sites().Has(c.host.Site) && p.presence.lasted(c.lastAt) < keepTime
+}
+
 // watchHeir finds whether a silent heir is to be waited for. Once the old run has ended, no other site can take over.
 func (d *delegate) watchHeir() {
 	e, p := d.host, d.host.post

@@ -91,6 +91,11 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	if len(g.enter) == 0 && d.needsRevival(a) {
 		g.leave, g.fault = 0, g.fault.or(Fault{a.self, TooFew, "no member can take part"})
 	}
+	if g.leave != a.all || len(g.enter) > 0 {
+		d.endingAt = time.Time{}
+	} else if d.awaitsOutsider() {
+		g.leave = 0
+	}
 	doomed := d.site.unheard & a.where(func(m attendee) bool {
 		return a.enough(a.audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})

@@ -23,6 +23,7 @@ type delegate struct {
 	proposer    proposer
 	grace       graceClock
 	hopelessAt  time.Time // since when the round has seemed so
+	endingAt    time.Time // since when it has wanted a view with no seats, in any round
 
 	outnumberedAt time.Time // see giveUp
 

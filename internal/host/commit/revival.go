@@ -80,8 +80,10 @@ func (d *delegate) survivesWith(held func(group int) bool) bool {
 	e := d.host
 	sites := append(e.record.holders(), d.presentSeat().Hosts)
 	for _, c := range e.post.remotes {
-		if e.post.hears(c) && c.latest.offer.id != 0 && len(c.latest.inReserve) > 0 {
-			sites = append(sites, c.latest.offer.Hosts)
+		// A delegate that is leaving cannot wait for a silent site (awaitsOutsider), and takes its last word.
+		lastWord := e.post.leaving && d.catchesUp(c) && c.last.record.steps.commits == e.Commits()
+		if (e.post.hears(c) || lastWord) && c.last.offer.id != 0 && len(c.last.inReserve) > 0 {
+			sites = append(sites, c.last.offer.Hosts)
 		}
 	}
 	return e.everyGroup(sites, func(group int) bool {

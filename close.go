@@ -64,6 +64,7 @@ func (e *Endpoint) Shutdown(ctx context.Context, patience time.Duration) (err er
 		time.Sleep(10 * time.Millisecond) // for the last acknowledgements to leave
 		e.stop()
 		e.running.Wait()
+		e.closeStepLog() // no sooner: a process that has been replaced still records its last steps
 		e.driver.Stop()
 	})
 	return err

@@ -166,7 +166,6 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 		}
 		e.workers.Stop()
 		stopAdmin()
-		e.closeStepLog()
 	})
 	return e, nil
 }

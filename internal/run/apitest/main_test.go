@@ -57,6 +57,7 @@ const (
 	downloadingHost
 	desertedHost
 	absentHost
+	replacedHost
 	hostsPerSite
 )
 

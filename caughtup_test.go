@@ -21,20 +21,25 @@ type lull struct {
 	cfg            JobConfig
 	a0, a1, b0, b1 *pupil
 	end            func() // they all go on
+	b1GoesOn       chan struct{}
 }
 
 func performLull(t *testing.T, minSites int, play func(*lull)) {
 	perform(t, 2, 2, func(s *stage) {
 		var begun atomic.Bool
-		over := make(chan struct{})
+		over, b1GoesOn := make(chan struct{}), make(chan struct{})
 		s.far, s.reserves = mesh.SetOf(1), true
 		s.compute = func(p *pupil) {
 			if p.fetched || begun.Load() {
 				begun.Store(true)
-				<-over
+				alone := map[mesh.Host]chan struct{}{hostOf(1, 1): b1GoesOn}
+				select {
+				case <-over:
+				case <-alone[p.core.Self()]:
+				}
 			}
 		}
-		l := &lull{stage: s, end: sync.OnceFunc(func() { close(over) })}
+		l := &lull{stage: s, b1GoesOn: b1GoesOn, end: sync.OnceFunc(func() { close(over) })}
 		defer l.end()
 		l.cfg = JobConfig{Name: "run", MinSites: minSites, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
 		l.a0, l.a1, l.b0, l.b1 = s.train(0, 0, l.cfg), s.train(0, 1, l.cfg), s.train(1, 0, l.cfg), s.train(1, 1, l.cfg)
@@ -193,4 +198,34 @@ func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T)
 			})
 		})
 	}
+}
+
+// b1 is in Begin when b0 dies, and so keeps its part in reserve. a0 has the other.
+func TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart(t *testing.T) {
+	for _, down := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint("b0 is down for ", down), func(t *testing.T) {
+			performLull(t, 1, func(l *lull) {
+				close(l.b1GoesOn)
+				time.Sleep(time.Second)
+				l.b0.kill()
+				back := make(chan *pupil, 1)
+				time.AfterFunc(down, func() { back <- l.train(1, 0, l.cfg) })
+				time.Sleep(3 * time.Second)
+				l.restart(&l.a1)
+				l.b0 = <-back
+				time.Sleep(2 * time.Second)
+				l.survives()
+			})
+		})
+	}
+}
+
+func TestALossIsToldIfASiteThatHasCaughtUpLosesAHostForGood(t *testing.T) {
+	known.Issue(t, "caught-up-site-waits-for-a-dead-host", "it never came true that it is told")
+	performLull(t, 1, func(l *lull) {
+		l.b1.kill()
+		l.restart(&l.a1)
+		l.end()
+		l.ends(l.a0, ErrJobLost)
+	})
 }

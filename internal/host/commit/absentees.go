@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -47,11 +48,14 @@ func (d *delegate) awaitsOutsider() bool {
 	})
 }
 
-// catchesUp reports whether a site with no seat has lately said so.
+// catchesUp reports whether a site with no seat has lately said so, even if its first host has restarted since.
 func (d *delegate) catchesUp(c *contact) bool {
 	p, n := d.host.post, c.last
-	return n != nil && n.record.job == p.record.job && n.failure == healthy && !n.leaving && (n.standing.wants != 0 || n.standing.late) &&
-		!p.record.sites().Has(c.host.Site) && p.presence.lasted(c.lastAt) < keepTime
+	if p.record.sites().Has(c.host.Site) || (n != nil && (n.failure != healthy || n.leaving)) {
+		return false
+	}
+	lately := func(then time.Time) bool { return !then.IsZero() && p.presence.lasted(then) < keepTime }
+	return lately(c.wantedAt) || (n != nil && n.standing.late && lately(c.lastAt))
 }
 
 // watchHeir finds whether a silent heir is to be waited for. Once the old run has ended, no other site can take over.

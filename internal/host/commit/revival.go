@@ -72,20 +72,26 @@ func (e *Elastic) readAllNotes(others ...panel.Panel) testimony {
 
 // stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
 func (d *delegate) stateSurvives() bool {
-	return d.survivesWith(func(int) bool { return false })
+	return d.survivesWith(func(int) bool { return false }, d.offerers()...)
 }
 
-// survivesWith is that, if some groups are held besides.
-func (d *delegate) survivesWith(held func(group int) bool) bool {
+// offerers returns the hosts of the other sites that offer to take a seat, and have some of the state.
+func (d *delegate) offerers() (sites [][]mesh.Host) {
 	e := d.host
-	sites := append(e.record.holders(), d.presentSeat().Hosts)
 	for _, c := range e.post.remotes {
 		// A delegate that is leaving cannot wait for a silent site (awaitsOutsider), and takes its last word.
-		lastWord := e.post.leaving && d.catchesUp(c) && c.last.record.steps.commits == e.Commits()
+		lastWord := e.post.leaving && c.last != nil && d.catchesUp(c) && c.last.record.steps.commits == e.Commits()
 		if (e.post.hears(c) || lastWord) && c.last.offer.id != 0 && len(c.last.inReserve) > 0 {
 			sites = append(sites, c.last.offer.Hosts)
 		}
 	}
+	return sites
+}
+
+// survivesWith is stateSurvives with only these of them, and if some groups are held besides.
+func (d *delegate) survivesWith(held func(group int) bool, offerers ...[]mesh.Host) bool {
+	e := d.host
+	sites := append(append(e.record.holders(), d.presentSeat().Hosts), offerers...)
 	return e.everyGroup(sites, func(group int) bool {
 		return held(group) || slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
@@ -307,10 +313,15 @@ func (d *delegate) needsRevival(a *assembly) bool {
 	if a.resigned() != a.all || d.host.record.steps.finished() || d.mendable(a) {
 		return false
 	}
-	others := (a.audible | a.gone) &^ mesh.SetOf(a.self)
-	return d.survivesWith(func(group int) bool {
-		return others&a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0
-	})
+	heldAt := func(sites mesh.SiteSet) func(int) bool {
+		return func(group int) bool {
+			return sites&a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0
+		}
+	}
+	members, offerers := a.audible|a.gone, d.offerers()
+	// Nobody fetches from a site that has missed a commit, but it can add this delegate's part to its own.
+	completes := func(hosts []mesh.Host) bool { return d.survivesWith(heldAt(members), hosts) }
+	return d.survivesWith(heldAt(members&^mesh.SetOf(a.self)), offerers...) || slices.ContainsFunc(offerers, completes)
 }
 
 // abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.

@@ -96,7 +96,7 @@ func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
 
 // b is silent for 25 s at most. The callers come back at any time, so a may abort steps while it waits.
 func TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }

@@ -10,3 +10,4 @@
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |
 | [A stream stalls when its only link's MTU falls to 1,100](bugs/only-link-shrinks-a-little.md) | It needs real TCP lanes. No test was written |
 | A relay that catches up from one of 0.2.0 stops at another authority's runs | It needs a build of 0.2.0 |
+| [A right DiLoCo site is stopped if every member skips the optimizer's step as it returns](bugs/diloco-first-iteration-at-the-old-rate.md) | It follows from the code. No test was written |

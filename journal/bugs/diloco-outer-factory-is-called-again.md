@@ -6,7 +6,7 @@
 
 **Cause.** The factory was called again before each fragment's first step, only to get a fresh state. The script then held an optimizer that nobody stepped.
 
-**Fix.** It is called once. The state that it comes with is copied then, and put back before a weight's first step.
+**Fix.** It is called once. The state that it comes with is copied then, and put back before a weight's first step. That was [too early for some](outer-state-is-of-the-old-weights.md).
 
 **Cost.** An outer optimizer that is made with a state, as Adagrad is and SGD and Adam are not, has a second copy of that.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The last comparison was in the strategy's `on_train_end`, which Lightning calls after the callbacks' and the module's.
 
-**Fix.** It comes before all three, as under Hugging Face's Trainer. So such a hook cannot hide a difference either. What it does to the model is the script's own, as after `fit()`.
+**Fix.** It comes before all three, as under Hugging Face's Trainer. So such a hook cannot hide a difference either. What it does to the model is the script's own, as after `fit()`, but for [Lightning's own averages](lightning-average-differs-in-silence.md).
 
 **Test.** The `lightning` case of `test_with_a_disk_for_each_site_there_is_one_model_or_an_error` in `test_trainers.py`.

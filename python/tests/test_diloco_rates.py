@@ -9,7 +9,7 @@ import pytest
 import torch
 from conftest import PATIENT
 from sites import failed, sites  # noqa: F401
-from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, ExponentialLR, MultiStepLR
+from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, ExponentialLR, LinearLR, MultiStepLR
 
 import braid.torch
 from braid.torch.elastic._progress import Progress
@@ -34,6 +34,8 @@ def short_searches():
 
 
 class Site:
+    given = None
+
     def __init__(self, kind, order, epoch):
         self.model, self._order, self._epoch, self.rates = torch.nn.Linear(1, 1), ORDERS[order], epoch, {}
         self.optimizer = torch.optim.SGD(self.model.parameters(), 1.0)
@@ -52,10 +54,25 @@ class Site:
             self.scheduler.step()
 
 
-def after_a_jump(to, *script, skips=False):
+class WarmingUp(Site):
+    """It gives DiLoCo a schedule, which it steps before or after it levels the other."""
+
+    def __init__(self, kind, is_first):
+        super().__init__(kind, "after", 3)
+        self.given, self._is_first = LinearLR(self.optimizer, 0.5, total_iters=100), is_first
+
+    def _level(self, iteration, ahead):
+        if ahead and self._is_first:
+            self.given.step()
+        super()._level(iteration, ahead)
+        if ahead and not self._is_first:
+            self.given.step()
+
+
+def after_a_jump(to, *script, skips=False, new=Site):
     """Whether the sync counts, and whether the site that jumped had the member's rates."""
-    both = Site(*script), Site(*script)
-    progresses = member, returning = [Progress(site.model, None, ROUND) for site in both]
+    both = new(*script), new(*script)
+    progresses = member, returning = [Progress(site.model, site.given, ROUND) for site in both]
     for iteration in member.train_to(to, 0):
         both[0].iterate(iteration)
     returning.jump_to(to)
@@ -82,6 +99,39 @@ def test_a_rate_that_comes_round_to_the_first_hides_nothing():
 
 def test_a_site_may_skip_its_first_step_as_after_an_overflow():
     assert after_a_jump(8, "decay", "both", 3, skips=True) == (True, True)
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_what_the_given_schedule_changes_is_not_laid_to_another(is_first):
+    assert after_a_jump(8, "far milestone", is_first, new=WarmingUp) == (True, True)
+    assert after_a_jump(4, "decay", is_first, new=WarmingUp) == (False, False)
+
+
+class Two(Site):
+    def __init__(self):
+        super().__init__("decay", "after", 3)
+        self.warm_up = LinearLR(self.optimizer, 0.5, total_iters=100)
+
+    def _level(self, iteration, ahead):
+        while self.warm_up.last_epoch < iteration + (ahead or 0):
+            self.warm_up.step()
+        super()._level(iteration, ahead)
+
+
+class Fraction(Site):
+    def __init__(self):
+        super().__init__("restarts", "after", 10)
+
+    def _level(self, iteration, ahead):
+        if ahead:
+            self.scheduler.step((iteration + 1) / self._epoch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: late-scheduler-passes-the-check")
+@pytest.mark.parametrize("new", [Two, Fraction])
+def test_no_late_scheduler_passes_for_a_level_one(new):
+    counts, is_right = after_a_jump(4, new=new)
+    assert counts == is_right
 
 
 def resuming(rank, order):
@@ -112,7 +162,22 @@ def test_a_site_that_levels_its_scheduler_too_late_stops(sites, order):
         assert failed(sites.ends("north"), "BraidError", "before they were level")
 
 
+class Lookahead(torch.optim.SGD):
+    """It is made with a copy of its weights."""
+
+    def __init__(self, weights):
+        super().__init__(weights, 1)
+        for weight in weights:
+            self.state[weight]["slow"] = weight.clone()
+
+    def step(self):
+        super().step()
+        for weight in self.param_groups[0]["params"]:
+            weight.copy_(self.state[weight]["slow"].lerp_(weight, 0.5))
+
+
 OUTERS = {
+    "Lookahead": Lookahead,
     "SGD": lambda weights: torch.optim.SGD(weights, 1, momentum=0.5),
     "Adam": lambda weights: torch.optim.Adam(weights, 1),
     "Adagrad": lambda weights: torch.optim.Adagrad(weights, 1, lr_decay=0.5, initial_accumulator_value=3),  # made with a state
@@ -127,6 +192,7 @@ def scheduling_the_outer_rate(rank, kind):
         return made[-1]
 
     diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=ROUND, delay=0, keep=0, outer=make, options=OPTIONS)
+    model[0].data += 5  # as if loaded
     for iteration in diloco.iterations(3 * ROUND):
         made[-1].param_groups[0]["lr"] = 0.5 ** (iteration // ROUND)
         model[0].data += 1
@@ -136,8 +202,39 @@ def scheduling_the_outer_rate(rank, kind):
 @pytest.mark.parametrize("kind", OUTERS)
 def test_a_script_may_keep_the_outer_optimizer_and_set_its_rate(sites, kind):
     sites.launch(scheduling_the_outer_rate, kind=kind)
-    outer = OUTERS[kind]([weight := torch.zeros(1, dtype=torch.float64)])
+    outer = OUTERS[kind]([weight := torch.tensor([5], dtype=torch.float64)])
     for number in range(3):
         outer.param_groups[0]["lr"], weight.grad = 0.5**number, torch.full_like(weight, -ROUND)
         outer.step()
     assert sites.result() == pytest.approx(weight.item())
+
+
+def resuming_amid_a_round(rank, period):
+    """North's checkpoint is of the round's last iteration, and the others' are of its first."""
+    model, made, path = torch.nn.ParameterList([torch.zeros(1)]), [], rank.folder / f"{rank.site}.pt"
+
+    def make(weights):
+        made.append(OUTERS["SGD"](weights))
+        return made[-1]
+
+    diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=ROUND, delay=0, outer=make, options=OPTIONS)
+    if path.exists():
+        diloco.load_state_dict(torch.load(path))
+    for iteration in diloco.iterations(3 * ROUND):
+        made[-1].param_groups[0]["lr"] = 0.9 ** (iteration // period)
+        model[0].data += 1
+        if iteration == (2 * ROUND - 1 if rank.site == "north" else ROUND):
+            torch.save(diloco.state_dict(), path)
+    return model[0].item()
+
+
+FINER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: resume-loses-the-outer-rate")
+
+
+@pytest.mark.parametrize("period", [ROUND, pytest.param(1, marks=FINER)])
+def test_a_run_that_schedules_the_outer_rate_resumes(sites, period):
+    sites.launch(resuming_amid_a_round, period=period)
+    weight = sites.result()
+    sites.job += "-next"
+    sites.launch(resuming_amid_a_round, period=period)
+    assert sites.ends() == [weight] * 3

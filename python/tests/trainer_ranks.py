@@ -167,6 +167,10 @@ def lightning():
     new(4, Export()).fit(BoringModel())
     with pytest.raises(braid.DivergedError, match="bias"):
         new(4, Hide()).fit(Drifting())
+    if averaging := getattr(lightning.pytorch.callbacks, "EMAWeightAveraging", None):
+        new(4, averaging(decay=0.5), Export()).fit(BoringModel())
+        with pytest.raises(braid.DivergedError):
+            new(4, averaging(decay=0.5 if IS_WEST else 0.9)).fit(BoringModel())
     dist.destroy_process_group()
     assert (trainer.is_global_zero, trainer.world_size) == (not IS_WEST, 2)
 

@@ -35,6 +35,7 @@ def guard_all() -> None:
     for package in "lightning.pytorch", "pytorch_lightning":
         trainers.WhenImported(f"{package}.strategies", _guard_lightning)
         trainers.WhenImported(f"{package}.loops", _guard_lightnings_end)
+        trainers.WhenImported(f"{package}.callbacks", _guard_lightnings_averages)
     for package in "lightning.fabric", "lightning_fabric":
         trainers.WhenImported(f"{package}.fabric", _guard_fabric)
 
@@ -158,6 +159,18 @@ def _guard_lightning(strategies: Any) -> None:
 def _guard_lightnings_end(loops: Any) -> None:
     """Before the script's on_train_end, in which one rank may load or cast the model to export it."""
     trainers.around_lightnings_end(loops, _first(lambda loop: _compare_ddp(loop.trainer.strategy.model)))
+
+
+def _guard_lightnings_averages(callbacks: Any) -> None:
+    """These copy an average over the model, after that comparison."""
+
+    def end(theirs: Callable[..., None], callback: Any, /, trainer: Any, *args: Any, **kwargs: Any) -> None:
+        theirs(callback, trainer, *args, **kwargs)
+        _compare_ddp(trainer.strategy.model)
+
+    for name in "StochasticWeightAveraging", "WeightAveraging":
+        if hasattr(callbacks, name):
+            wrap(getattr(callbacks, name), "on_train_end", end)
 
 
 def _state_of_engine(engine: Any) -> Named:

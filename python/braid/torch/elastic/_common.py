@@ -107,6 +107,7 @@ class Common:
         self.early_end: tuple[int, int] | None = None
         self.freezes = Freezes(self._trained, self.weights)
         self._first_states: dict[str, Any] = {}  # what the outer optimizer was made with, by weight. Most begin with nothing
+        self._make_again: Outer | None = None  # if that may be of the weights, which are yet to be replaced
 
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
@@ -159,20 +160,27 @@ class Common:
         return leaf.removeprefix("common.tensors.") in self._frozen
 
     def make_outer(self, make: Outer) -> torch.optim.Optimizer:
-        """Only once, since the script may keep it."""
+        """The script may keep it."""
         outer = make(list(self.weights.values()))
         for name, weight in self.weights.items():
             self._first_states[name] = copy.deepcopy(outer.state.get(weight, {}))
             weight.grad = torch.zeros_like(weight)
+        if any(self._first_states.values()) and not type(outer).__module__.startswith("torch.optim."):
+            self._make_again, self._first_states = make, {}
         outer.step()  # which gives it a state: a distributed checkpoint loads only what is there already
         outer.zero_grad()
         return outer
 
     def before_step(self, outer: torch.optim.Optimizer, names: Iterable[str]) -> None:
         """Until a weight's first step, its state only holds a place. Adam would count the step that made that."""
-        for name in self.unstepped.intersection(names):
-            outer.state[self.weights[name]] = copy.deepcopy(self._first_states[name])
-            self.unstepped.remove(name)
+        first, states = self.unstepped.intersection(names), self._first_states
+        if first and self._make_again:
+            new = self._make_again(list(self.weights.values()))
+            states = {name: new.state[self.weights[name]] for name in first}
+            new.__dict__ = outer.__dict__  # so the script sets the same rates, whichever it keeps
+        for name in first:
+            outer.state[self.weights[name]] = copy.deepcopy(states[name])
+        self.unstepped -= first
 
 
 class Exchange:

@@ -8,10 +8,12 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+import torch
 from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from .._compat.dynamo import untraced_hook
+from .._compat.groups import wrap
 
 Rates = list[dict[str, Any]]
 
@@ -32,15 +34,32 @@ def _watch_steps() -> None:
     register_optimizer_step_pre_hook(untraced_hook(note))
 
 
-class FirstSteps:
-    """Where each scheduler was at its optimizer's first step since watch()."""
+@functools.cache
+def _watch_schedules(kind: Any) -> None:
+    """By their class, since a scheduler's own attributes are in its state_dict()."""
 
-    def __init__(self, find: Callable[[], list[LRScheduler]]) -> None:
-        self._find = find
+    def step(theirs: Callable[..., Any], schedule: LRScheduler, /, *args: Any, **kwargs: Any) -> Any:
+        watching = [] if torch.compiler.is_compiling() else [each for each in _watching if each.given is schedule]
+        for each in watching:
+            each.note_changes()
+        result = theirs(schedule, *args, **kwargs)
+        for each in watching:
+            each.excuse_changes()
+        return result
+
+    wrap(kind, "step", step)
+
+
+class FirstSteps:
+    """Where each scheduler was at its optimizer's first step since watch(). What the ``given`` one changes is laid to none."""
+
+    def __init__(self, find: Callable[[], list[LRScheduler]], given: LRScheduler | None) -> None:
+        self._find, self.given = find, given
+        self._changed: set[int] = set()  # the ids of those whose rates changed before a step of the given one
         self._seen: dict[int, tuple[LRScheduler, int, Rates]] = {}  # by id
 
     def watch(self) -> None:
-        self._seen = {}
+        self._seen, self._changed = {}, set()
         _watch_steps()
         _watching.add(self)
 
@@ -51,8 +70,20 @@ class FirstSteps:
         for each in self._find():
             if id(each) not in self._seen and each.optimizer.param_groups is optimizer.param_groups:  # as a wrapper's are
                 self._seen[id(each)] = each, int(each.last_epoch), rates_of(each.optimizer)
+                if hasattr(kind := type(self.given), "step"):
+                    _watch_schedules(kind)
+
+    def note_changes(self) -> None:
+        self._changed = self._all_changed()
+
+    def excuse_changes(self) -> None:
+        self._seen = {key: (each, at, rates_of(each.optimizer)) for key, (each, at, _) in self._seen.items()}
+
+    def _all_changed(self) -> set[int]:
+        return self._changed | {id(each) for each, _, rates in self._seen.values() if rates != rates_of(each.optimizer)}
 
     def lag(self) -> int | None:
         """The most steps that one has taken since, if its rates have changed. None if no optimizer has stepped."""
-        lags = [abs(int(each.last_epoch) - at) * (rates != rates_of(each.optimizer)) for each, at, rates in self._seen.values()]
+        changed = self._all_changed()
+        lags = [abs(int(each.last_epoch) - at) * (id(each) in changed) for each, at, _ in self._seen.values()]
         return max(lags, default=None)

@@ -53,7 +53,7 @@ class Schedulers:
         self._found: list[LRScheduler] | None = None
         self._steps: int | None = None
         self._lag: int | None = None  # also if no optimizer stepped, as when a gradient overflowed
-        self._first_steps = FirstSteps(self._so_far)
+        self._first_steps = FirstSteps(self._so_far, given)
         self._early: list[LRScheduler] | None = None  # those that were found amid an iteration
         self._resumed: tuple[int, int | None, int] | None = None  # the start of a checkpoint's round, its count and its lag
         self.sent: int | None = None

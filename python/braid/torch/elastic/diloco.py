@@ -59,7 +59,7 @@ class DiLoCo:
         fragments: Into how many parts the weights are dealt. They are synced in turn, at even intervals.
         delay: For how many iterations training goes on while a fragment travels. Default: 5, or the interval if that is less.
         keep: The share of its own weights that a site keeps at a sync. With 0, and no delay, it is the original DiLoCo.
-        outer: Makes the outer optimizer of a list of tensors, once. Default: SGD, with rate 0.7 and Nesterov's momentum 0.9.
+        outer: Makes the outer optimizer of a list of tensors. Default: SGD, with rate 0.7 and Nesterov's momentum 0.9.
         schedule: The script's scheduler, if it steps one in each iteration. It is also stepped for those that this site misses.
         options: For braid.join(), such as a ``codec``.
 

@@ -70,7 +70,8 @@ class FirstSteps:
         for each in self._find():
             if id(each) not in self._seen and each.optimizer.param_groups is optimizer.param_groups:  # as a wrapper's are
                 self._seen[id(each)] = each, int(each.last_epoch), rates_of(each.optimizer)
-                if hasattr(kind := type(self.given), "step"):
+                kind: Any = type(self.given)
+                if hasattr(kind, "step"):
                     _watch_schedules(kind)
 
     def note_changes(self) -> None:

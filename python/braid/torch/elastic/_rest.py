@@ -1,7 +1,6 @@
 """The parts of a state that are no modules, as they were when an attempt began.
 
 One may note what has been done to the weights, as Schedule-Free's optimizer.train() does. So it must go back whenever they do.
-One that holds a module or a buffer may note what it has done to that.
 """
 
 from __future__ import annotations
@@ -40,15 +39,13 @@ class Part:
     """Its attributes and containers can go back, and an optimizer's rates. Its other tensors are not copied, but only watched.
 
     ``seen`` has the ids of what is kept elsewhere, and gains those of what is kept here.
-    ``models`` has those of modules and buffers.
     """
 
-    def __init__(self, part: object, seen: set[int], models: set[int]) -> None:
+    def __init__(self, part: object, seen: set[int]) -> None:
         self._containers: list[tuple[Any, dict[Any, Any], list[Any]]] = []
         self._slots: list[tuple[object, dict[str, Any]]] = []
         self._tensors: list[Tensor] = []
         self._plain, self._is_opaque = PlainData(), False
-        self.holds_a_model = False
         groups = part.param_groups if isinstance(part, Optimizer) else []
         rates = (value for group in groups for value in group.values() if type(value) is Tensor and value.numel() == 1)
         self._rates = [(rate, rate.detach().clone()) for rate in rates]
@@ -56,7 +53,6 @@ class Part:
         todo = [part]
         while todo:
             value = todo.pop()
-            self.holds_a_model |= id(value) in models
             if not issubclass(type(value), _CONSTANTS) and id(value) not in seen:
                 seen.add(id(value))
                 todo += self._save(value)
@@ -118,4 +114,4 @@ def save_rest(state: Mapping[str, object], trained: Iterable[int]) -> dict[str, 
     models = {*map(id, modules), *(id(buffer) for module in modules for buffer in module.buffers(recurse=False))}
     seen = {*models, *(id(parameter) for module in modules for parameter in module.parameters(recurse=False)), *trained}
     names = sorted(state, key=lambda name: not isinstance(state[name], Optimizer))
-    return {name: Part(state[name], seen, models) for name in names if id(state[name]) not in seen}
+    return {name: Part(state[name], seen) for name in names if id(state[name]) not in seen}

@@ -179,37 +179,35 @@ class Trained:
     def end(self) -> None:
         _open.discard(self)
 
-    def fail(self) -> None:
+    def fail(self) -> bool:
+        """Whether any has changed."""
         self.end()
         self._written, self._noted = set(filter(self._differs, self._saved)), self._changes_of_rest()
+        return bool(self._written)
 
     def is_still_written(self) -> bool:
         return any(map(self._differs, self._written))
 
     @torch.no_grad()
-    def put_back(self, has_changed_models: bool) -> str:
-        """Returns what cannot go back though it must, if anything. ``has_changed_models`` is of attributes and buffers."""
+    def put_back(self, keeps_writes: bool) -> str:
+        """Returns what cannot go back though it must, if anything."""
+        self._kept_steps += self._steps
         changed = set(filter(self._differs, self._saved))
+        if changed and keeps_writes:
+            return ""
         self._undone_late = (self._undone_late | (changed - self._undone)) - self._written
         self._undone |= changed
         self._undone_early |= changed & self._early
-        self._kept_steps += self._steps
         for key, (memory, values) in self._saved.items():
             shard = _shard_of(self._parameters[key])
             if shard is self._parameters[key] and _is_ordinary(shard):
                 shard.data = memory  # a pass may have given it another tensor's
             shard.data.copy_(values)
-        if not (changed or (has_changed_models and self._may_have_set_them())):
+        if not changed:
             return ""
         stuck = [name for name, part in self._rest.items() if not part.can_go_back()]
         for part in (part for name, part in self._rest.items() if name not in stuck):
             holders = {id(holder): holder for holder in part.holders()}
             self._undone_rest |= {entry: holders[entry[0]] for entry in part.changes() if entry in self._noted}
             part.put_back()
-        return f"both trained parameters and `{stuck[0]}`" if changed and stuck else ""
-
-    def _may_have_set_them(self) -> bool:
-        """Whether a part that holds them has changed, and could go back and do its work again."""
-        parts = self._rest.values()
-        is_suspect = any(part.holds_a_model and any(part.changes()) and part.can_go_back() for part in parts)
-        return is_suspect and not any(part.has_written_tensors() for part in parts)
+        return f"both trained parameters and `{stuck[0]}`" if stuck else ""

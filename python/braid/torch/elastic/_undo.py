@@ -1,7 +1,8 @@
 """Undoes a failed attempt, from when it was yielded until the loop's body has ended.
 
     as the `with` block fails    saved buffers go back, since the rest of the body may write a checkpoint
-    as the body ends             everything does, after whatever the script has undone by itself
+    as the body ends             everything does, after whatever the script has undone by itself,
+                                 but weights stay if they were written only after the block, and with no attribute
     as the retry commits         it must have done again what the script or the state may believe to be done
 """
 
@@ -13,6 +14,7 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 
 from .._compat.buffers import slots
+from .._compat.modules import RECORDERS_MARK
 from .._models._contents import Contents, Entry
 from .._models._snapshots import Weights
 from ._trained import Trained
@@ -43,7 +45,8 @@ class Undo:
         self.trained = Trained([*parameters, *in_ddp], state)
         self._contents, self._frozen = Contents(), Weights()  # these three are as the attempt began
         self._buffers: list[tuple[torch.nn.Module, str, Tensor | None]] = []
-        self._changed: set[Entry] = set()  # in the models, as the block failed
+        self._had_written = False  # to any weight, as the block failed
+        self._changed: set[Entry] = set()  # in the models, by then
         self._noted: set[Entry] = set()  # the same, in the state's other parts and in objects that cannot go back
         self._undone: set[Entry] = set()  # those of the first that were put back at this iteration
         self._kept: set[Entry] = set()  # those of the second that were not
@@ -84,16 +87,17 @@ class Undo:
         return "" if self.trained.is_repeated() else _NOT_REPEATED
 
     def _changes(self) -> set[Entry]:
-        """Every pass moves BatchNorm's statistics, and no other object notes that."""
+        """Every pass moves BatchNorm's statistics, and no other object notes that. Transformers' mark never goes back."""
         norms = (module for module in self._modules() if getattr(module, "track_running_stats", False))
-        return set(self._contents.changes()) - {(id(buffer), None) for module in norms for buffer in module.buffers()}
+        changes = {entry for entry in self._contents.changes() if entry[1] != RECORDERS_MARK}
+        return changes - {(id(buffer), None) for module in norms for buffer in module.buffers()}
 
     def _notes(self) -> set[Entry]:
         return self.trained.notes() | {entry for entry, _ in self._contents.changes_of_objects()}
 
     def fail(self) -> str:
         """Returns what has changed and cannot be put back, if anything. So does put_back()."""
-        self.trained.fail()
+        self._had_written = self.trained.fail() or self._frozen.differ()
         self._changed, self._noted = self._changes(), self._notes()
         for module, key, buffer in self._buffers:
             if buffer is not None:
@@ -104,9 +108,10 @@ class Undo:
 
     def put_back(self) -> str:
         """An object that a module holds stays as it is, unless it is plain data. A site that returns is not given it either."""
-        has_changed_models = bool(self._changed or self._changes())
+        # An attribute that changed after the block may describe such a write, as LoRA's `merged` does, and it goes back.
+        keeps_writes = not self._had_written and self._changes() <= self._changed
         self._contents.put_back()
-        change = self.trained.put_back(has_changed_models)
+        change = self.trained.put_back(keeps_writes)
         self._undone |= self._changed
         self._kept |= self._noted & self._notes()
-        return change or ("a frozen parameter" if self._frozen.differ() else self._contents.lasting_change_of_modules())
+        return change or ("a frozen parameter" if not keeps_writes and self._frozen.differ() else self._contents.lasting_change_of_modules())

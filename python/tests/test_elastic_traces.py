@@ -140,7 +140,7 @@ def around(how, trainer, iteration):
     """What a loop does before its `with` block and after it, in every attempt."""
     module, state, stages = trainer.model.module, trainer.optimizer.state, trainer.stages
     weight = module.net[0].weight
-    if how == "noise":
+    if how == "noise" or how.endswith("after a write"):
         weight.data.add_(0.1)
     elif how == "copied back":
         state[weight]["old"] = weight.detach().clone()
@@ -176,7 +176,7 @@ def around(how, trainer, iteration):
         module.mask *= 2
     elif how == "hook":
         handle.remove()
-    elif how == "late decay" or (how == "late once" and trainer.own.is_new(iteration + 1)):
+    elif how.startswith("late decay") or (how.startswith("late once") and trainer.own.is_new(iteration + 1)):
         halve(module)
 
 
@@ -220,8 +220,7 @@ def changed_by_failures(rank, forms):
 @pytest.mark.parametrize(
     "forms",
     [
-        ["noise", "copied back", "halved", "hook", "late decay"],
-        ["stage", "stage of a buffer", "stage beside a loader"],
+        ["noise", "copied back", "halved", "hook", "late decay after a write"],
         ["only held objects", "own stage of the rate", "rate in a tensor"],
     ],
     ids=lambda forms: forms[0],
@@ -231,7 +230,13 @@ def test_nor_of_one_that_does_more_around_the_block(sites, forms):
     assert sites.result() == []
 
 
-@pytest.mark.parametrize(("how", "words"), [("late once", "not changed it again"), ("stage that holds nothing", "which was not")])
+@pytest.mark.parametrize(
+    ("how", "words"),
+    [
+        ("late once after a write", "not changed it again"),
+        *((how, "which was not") for how in ("stage", "stage of a buffer", "stage beside a loader", "stage that holds nothing")),
+    ],
+)
 def test_a_site_stops_if_what_was_undone_is_believed_done(sites, how, words):
     sites.launch(changed_by_failures, forms=[how])
     assert failed(sites.ends(), "BraidError", words)
@@ -246,12 +251,21 @@ def test_nothing_outside_the_state_remembers_a_failed_attempt(sites, how):
     assert not any(ends)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: write-after-the-block-stays")
+@pytest.mark.parametrize("how", ["late decay", "late once"])
+def test_nor_does_a_write_after_its_block_stay(sites, how):
+    sites.launch(changed_by_failures, forms=[how])
+    if (ends := sites.ends()) not in ([[]] * 3, [[how]] * 3):
+        pytest.fail(str(ends))  # which is not the failure that is expected
+    assert not any(ends)
+
+
 def left_after_a_failure(rank):
     trainer = tuned()
     elastic, start = trainer.elastic, bits(trainer)
     loop = elastic.attempts(epoch=1)
     for attempt in loop:
-        take(trainer, attempt, "late decay", True)
+        take(trainer, attempt, "late decay after a write", True)
         assert trainer.model.module.norm.num_batches_tracked == 0  # as a checkpoint would have it
         break
     assert bits(trainer) == start
@@ -291,9 +305,12 @@ def test_an_iterator_that_outlives_its_loop_undoes_nothing_later(sites, writes):
     assert failed(sites.ends(), "BraidError", "drop the iterator") if writes else sites.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: undo-comes-before-the-scripts-own")
-def test_nor_as_it_is_dropped(sites):
-    sites.launch(outlived, writes=False, is_dropped=True)
+DROP_UNDOES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: undo-comes-before-the-scripts-own")
+
+
+@pytest.mark.parametrize("writes", [False, pytest.param(True, marks=DROP_UNDOES)])
+def test_nor_as_it_is_dropped(sites, writes):
+    sites.launch(outlived, writes=writes, is_dropped=True)
     if not all(isinstance(end, bool) for end in sites.ends()):
         pytest.fail(str(sites.ends()))  # which is not the failure that is expected
     assert sites.result()

@@ -6,7 +6,7 @@
 - The script keeps a stage in a variable of its own, and sets an attribute or a buffer when that changes. A failure takes the value back, and the retry does not set it. 0.2.0 kept an attribute.
 - A module holds an object that is no plain data, whose count of passes affects training. It counts the failed ones too, as in 0.2.0.
 
-By reading, the first also befalls a change after the `with` block, and outside `if attempt.committed`, that is noted in a part which holds no module, or is made to a part that then goes back.
+By reading, the first also befalls a change after the `with` block, and outside `if attempt.committed`, that is noted in a part of the state, or is made to a part that then goes back.
 
 **Cause.** Braid can put back neither a script's variables nor an object with state that it cannot see.
 
@@ -14,6 +14,6 @@ By reading, the first also befalls a change after the `with` block, and outside 
 - To stop whenever a retry does not change an attribute again. A script that draws a width for each attempt may draw the old one, and the values are then the same as if it had set nothing.
 - To set the value again for the retry. That is wrong for the same script, and a site that returns meanwhile would lack it.
 
-A stage that is in `Elastic`'s state and holds its module is safe. So is a value that is worked out from `attempt.iteration` in every attempt.
+A value that is worked out from `attempt.iteration` in every attempt is safe. A stage in `Elastic`'s state is not: it [stops the site](torn-check-stops-right-programs.md), or [may be lost](buffer-reset-is-lost.md).
 
 **Test.** `test_nothing_outside_the_state_remembers_a_failed_attempt` in `test_elastic_traces.py` is expected to fail.

@@ -7,12 +7,15 @@ A site that returned loaded the stage, and set it. The sites trained different f
 
 **Cause.** Attributes and buffers always went back, but the state's other parts only with trained parameters.
 
-**Fix.** They also go back if attributes or buffers have changed, and so has a part that holds a module or a buffer. BatchNorm's statistics do not count, and a part with an iterator stays.
-Where that does not apply, as when a curriculum is handed the model in each call or a part's tensors were written, the retry is watched. The site stops if it repeats neither some change that went back nor some that stayed.
+**Fix.** The retry is watched. The site stops if it repeats neither some change that went back nor some that stayed. BatchNorm's statistics do not count.
+So the curriculum gets an error, and [not yet the right model](torn-check-stops-right-programs.md).
+
+**Tried and removed.** The other parts also went back if attributes or buffers had changed, and so had a part that holds a module. That gave this curriculum the right model.
+But it [skipped batches with no error](part-goes-back-without-its-loader.md), and [stopped a site for a signal's flag](flag-in-a-part-stops-the-site.md).
 
 **Not chosen.** To put the parts back whenever a buffer or an attribute has changed. A script that steps its scheduler once for each new iteration would then be stopped for any cache in its model.
 
 **Cost.** A failure compares all attributes and buffers with their copies. A script may be stopped that both sets an attribute by chance and notes the iteration in a part of its state.
 
-**Test.** In `test_elastic_traces.py`: `test_nor_of_one_that_does_more_around_the_block[stage]` and `test_a_site_stops_if_what_was_undone_is_believed_done`.
-[A stage in the script's own variable](attempt-is-remembered-elsewhere.md) is still open.
+**Test.** In `test_elastic_traces.py`: `test_a_site_stops_if_what_was_undone_is_believed_done`.
+[A stage in the script's own variable](attempt-is-remembered-elsewhere.md) is still open, and so is [a value that passes move too](buffer-reset-is-lost.md).

@@ -9,7 +9,7 @@ each failed attempt moved it once more. Both sites ended with the same wrong mod
 
 **Fix.** Each attempt copies the parameters that require gradients to host memory, and a failure puts them back. Three cases would make that wrong:
 - An optimizer steps in the attempt. Before the `with` block and the first gradient that ends an earlier iteration, so the copy is taken anew, and the site stops if the next attempt steps there too. Any later, it stops at once, since the optimizer's tensors are not copied.
-- Another part of the state notes the write. So if the weights have changed, the attributes and containers of the other parts go back too. The site stops if their tensors have changed, or a part that holds something opaque, such as an iterator. If the weights have not changed, the other parts are left alone, [unless one holds a module](attribute-goes-back-without-its-schedule.md).
+- Another part of the state notes the write. So if the weights have changed, the attributes and containers of the other parts go back too. The site stops if their tensors have changed, or a part that holds something opaque, such as an iterator. If the weights have not changed, the other parts are left alone.
 - The script remembers that it has written. The site stops unless the attempt that commits changes again each parameter and value that was put back.
 
 **A first fix tore the state,** as a second independent check found. It put back the weights alone, so Schedule-Free's `optimizer.train()` was undone in them but not in `param_groups`, and the model was wrong.

@@ -1,0 +1,16 @@
+# The rest of a failed body sees the attempt's traces, and its last change may be undone
+
+**Found by** an independent check of [the fix that undoes a whole body](undo-comes-before-the-scripts-own.md).
+
+**Showed.** With no error:
+- A body copied averaged weights into the model and left by `break`, after a block that had failed. The `break` undid the copy. 0.2.0 was right.
+- A checkpoint that was saved after a failed block had the buffers of before it, and the attributes of after it. 0.2.0 does the same.
+
+**Cause.** Persistent buffers go back as the block ends, and all else as the body does.
+
+**Fix.** [Weights that are written only after the block stay](write-after-the-block-stops-the-site.md), which mends the first.
+
+**Still open.** The checkpoint. And the copy is still undone if the body also changes an attribute, as `eval()` does, or if the block had written weights. By reading, buffers that are loaded with it always go back.
+To put everything back as the block ends [undid attempts twice](undo-comes-before-the-scripts-own.md). Save only `if attempt.committed`, and load after the loop.
+
+**Test.** In `test_elastic_bodies.py`: `test_weights_that_are_loaded_before_a_break_stay`. `test_so_do_they_in_eval_mode` and `test_nor_does_one_here[checkpoint]` are expected to fail.

@@ -28,7 +28,8 @@ def body(how, trainer, iteration, is_first):
             halve(module.net)
     elif how == "flag":
         module.scale, stages.drawn = 1 / (2 + iteration), stages.drawn + is_first
-    elif how == "mark" and iteration == 1 and stages.is_new(1):
+    elif how == "mark" and iteration == loader.size == 1:
+        loader.size = 2
         setattr(module, RECORDERS_MARK, True)
     elif how == "stage" and stages.is_new(iteration):
         module.scale *= 0.9
@@ -89,7 +90,9 @@ def outcomes(rank, forms):
     return [once(how, False) == once(how, True) for how in forms]
 
 
-@pytest.mark.parametrize("forms", [["draw", "ramp"], ["flag"], ["mark"], ["frozen", "rounded", "counted"], ["merged"]], ids=lambda forms: forms[0])
+@pytest.mark.parametrize(
+    "forms", [["draw", "ramp"], ["flag"], ["mark"], ["frozen", "rounded", "counted"], ["merged"]], ids=lambda forms: forms[0]
+)
 def test_one_failure_changes_nothing(sites, forms):
     sites.launch(outcomes, forms=forms)
     assert sites.result() == [True] * len(forms)

@@ -114,4 +114,5 @@ class Undo:
         change = self.trained.put_back(keeps_writes)
         self._undone |= self._changed
         self._kept |= self._noted & self._notes()
-        return change or ("a frozen parameter" if not keeps_writes and self._frozen.differ() else self._contents.lasting_change_of_modules())
+        tears_frozen = not keeps_writes and self._frozen.differ()
+        return change or ("a frozen parameter" if tears_frozen else self._contents.lasting_change_of_modules())

@@ -1,6 +1,7 @@
 """Sites whose launches do not fit together."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -36,10 +37,13 @@ def test_only_a_running_elastic_job_may_list_a_site_that_has_been_removed(team, 
         return run.join(name, hosts={site: [host] for site, host in run.first_hosts.items()}, min_sites=2, timeout=PATIENT)
 
     def rejoins():  # so new a job may be in no table yet
-        [job] = together(join, [team.name])
-        if isinstance(job, braid.Job):
-            team.jobs.append(job)
-            return job.behind
+        with ThreadPoolExecutor() as pool:
+            joining = pool.submit(join, team.name)
+            while not joining.done():  # until the members take another step, they may be about to close the job too
+                together(braid.Job.barrier, [east, north])
+        if not joining.exception():
+            team.jobs.append(joining.result())
+            return joining.result().behind
 
     assert 'no site is named "removed"' in str(together(join, [team.name])[0])
     east, west, north = team.join(min_sites=2)

@@ -290,3 +290,8 @@ These were run on `2fca1d21`, with and without their fixes. All pass with them.
 | `test_stray_gradients.py` (`b366ed3a`) | All 14 cases fail. With only the reducer's part undone, DDP's four drawn cases do |
 | The last two of `test_torchft.py` (`3f3afe19`) | All three deaths fail: two stall for a minute, and one outlasts the guard of 120 s. The test of the doubling fails only for want of the method that it mocks, but also fails if just the doubling is removed |
 | `TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated` (`04159e8e`) | All four cases fail, in five runs of five |
+
+## A closed writer on another machine
+
+The expected failure `TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported`, in `talking_test.go`, now has a writer on another machine. An independent reader found that change right:
+the local case is fixed, and is tested more strictly. `TestALineFromItsReaderCutsNoUploadThatAClosedProgramsKernelHolds` demands delivery, where the old test also took an error.

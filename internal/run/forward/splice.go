@@ -278,7 +278,9 @@ func (s *splice) receive() error {
 		close(s.received)
 		return context.Cause(s.ctx)
 	}
-	s.gaveEnd = s.socket.CloseWrite() == nil // if this program is gone, send finds out how it went
+	// A client that ended first did not wait for this, so it says nothing of whether its upload arrived.
+	late := s.socket.calls && s.socket.forsaken.Load() && s.socket.endCame()
+	s.gaveEnd = s.socket.CloseWrite() == nil && !late // if this program is gone, send finds out how it went
 	close(s.received)
 	_, _ = s.inbox.Read(make([]byte, 1)) // until either end closes it
 	return context.Cause(s.ctx)

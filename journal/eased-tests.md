@@ -290,3 +290,11 @@ These were run on `2fca1d21`, with and without their fixes. All pass with them.
 | `test_stray_gradients.py` (`b366ed3a`) | All 14 cases fail. With only the reducer's part undone, DDP's four drawn cases do |
 | The last two of `test_torchft.py` (`3f3afe19`) | All three deaths fail: two stall for a minute, and one outlasts the guard of 120 s. The test of the doubling fails only for want of the method that it mocks, but also fails if just the doubling is removed |
 | `TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated` (`04159e8e`) | All four cases fail, in five runs of five |
+
+## All of a module's buffers or none
+
+An independent reader went through `4a17e574`.
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_cache_keeps_to_its_key_through_drawn_returns` demands all of a module's buffers or none | The old form was wrong: it demanded a mix that the docs forbid. But the new one never required that module to take anything. It now also asserts that the module has its peer's buffers after the first loads |

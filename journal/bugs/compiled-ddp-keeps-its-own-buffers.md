@@ -7,7 +7,7 @@ So it did if a module kept a second reference to the buffer, or if some layer ha
 
 **Cause.** Any changed attribute passed for a cache's key: the buffer itself, met through the copy of DDP's attributes in the compiled wrapper or through an alias, and what PyTorch sets in a pass.
 
-**Fix.** A tensor that was a buffer at the first hand-over, or is a view of one, goes by which part of which buffer it is, and not by its values. That holds in the buffer's own module too.
+**Fix.** A tensor that was an unsaved buffer at the first hand-over, or is a view of one, goes by which part of which buffer it is, and not by its values. That holds in the buffer's own module too.
 Left out are the compiled wrapper's attributes, the weights that `spectral_norm`, `weight_norm` and `prune` compute, a lazy module's hooks, and the sizes that PyTorch's own layers note.
 
 **Turned down.** To pass over every alias would miss a key that says which buffer is in use. An alias that is set anew whenever its buffer is replaced still counts, since it would not follow a hand-over.

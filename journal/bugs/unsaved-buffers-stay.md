@@ -14,6 +14,7 @@
 - A cache of a fixed shape is still taken without its key in the cases below, which the hand-over brought in.
   - No model holds the key, as with a global or a closure. Braid then sees the same as for a count in a buffer.
   - The key is outside the cache's module, and the sites' keys differed before the loop began. That looks the same as random features beside a site's rank.
+  - The key is an alias of a buffer that the peer has since replaced, and the sites began with different values in it.
   - The key is a plain attribute of a module that writes unsaved buffers of its own, and does not contain the cache's. Or it is among over 4,096 items, amid a text of over 65,536 letters, or past a model's first 131,072 values.
 
-**Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache`, `test_a_cache_stays_with_a_key_that_another_module_holds` and `test_a_cache_stays_with_a_key_that_no_model_holds` are expected to fail.
+**Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache`, `test_a_cache_stays_with_a_key_that_another_module_holds`, `test_a_cache_stays_with_a_key_that_was_a_buffer_until_the_peer_replaced_it` and `test_a_cache_stays_with_a_key_that_no_model_holds` are expected to fail.

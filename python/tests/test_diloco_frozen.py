@@ -12,8 +12,11 @@ from conftest import SITES
 from sites import failed, fsdp, loss_on, sites  # noqa: F401
 from test_diloco import INNER_STEPS, INTERVAL, Learner, alone, network
 from test_elastic_state import relaunch_north
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor import Replicate, Shard, distribute_tensor
 
 import braid.torch
+from braid.torch.elastic._frozen import _layout
 
 DECAYING = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, weight_decay=0.01)
 
@@ -249,3 +252,16 @@ def test_so_it_does_on_another_mesh_of_as_many_ranks(sites):
     expected = run_again(sites, on_a_mesh, hosts=(0, 1), copies=1)
     resumed = run_again(sites, on_a_mesh, hosts=(0, 1), copies=2, resumes=True)
     torch.testing.assert_close(torch.tensor(resumed), torch.tensor(expected), rtol=0, atol=1e-5)
+
+
+def layouts(rank):
+    """For each mesh, the first one with the same layout."""
+    meshes = [((2,), [Shard(0)]), ((1, 2), [Replicate(), Shard(0)]), ((2, 1), [Shard(0), Shard(1)])]
+    meshes += [((2,), [Shard(1)]), ((2, 1), [Replicate(), Shard(0)]), ((2,), [Replicate()])]
+    found = [repr(_layout(distribute_tensor(torch.ones(2, 2), init_device_mesh("cpu", shape), how))) for shape, how in meshes]
+    return list(map(found.index, found))
+
+
+def test_the_same_shards_have_the_same_layout_on_any_mesh(sites):
+    sites.launch(layouts, "east", hosts=(0, 1))
+    assert sites.result("east") == [0, 0, 0, 3, 4, 4]

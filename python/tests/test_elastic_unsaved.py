@@ -287,6 +287,7 @@ def test_a_cache_keeps_to_its_key_through_drawn_returns(place):
         members = [Member(site, place, kind) for site in SITES]
         for member in members:
             member.load(members[0])
+            assert [buffer.tolist() for buffer in member.layer.buffers()] == [[0, 0], drawn(SITES[0]).tolist()], seed
         for _ in range(12):
             own, peer = draw.sample(range(len(SITES)), 2)
             if draw.random() < 0.5:
@@ -442,3 +443,39 @@ def test_a_module_that_keeps_a_written_buffer_keeps_its_others_and_those_that_it
     index, tensors = peer.save()
     own.load(index, dict(enumerate(tensors)))
     assert [int(buffer) for buffer in own_root.buffers()] == [2, 2, 2, 1]
+
+
+def with_an_aliased_key(seed, unlike=None, alias=lambda basis: basis):
+    """The child's cache is made from its parent's buffer."""
+    root = holding(basis=torch.tensor([seed]))
+    root.child = holding({"basis": alias(root.basis)}, cache=-root.basis)
+    if unlike is not None:
+        root.get_submodule(unlike).seed = seed
+    return root, Unsaved([root])
+
+
+@pytest.mark.parametrize("alias", [lambda basis: basis, lambda basis: basis.view(1, 1)])
+@pytest.mark.parametrize(("unlike", "expected"), [(None, 1), ("", 2), ("child", 2)])
+def test_a_cache_and_the_buffer_that_is_its_key_travel_together_or_stay(unlike, expected, alias):
+    (_, peer), (root, own) = (with_an_aliased_key(seed, unlike, alias) for seed in (1, 2))
+    index, tensors = peer.save()
+    own.load(index, dict(enumerate(tensors)))
+    assert int(root.basis) == int(root.child.basis) == -int(root.child.cache) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unsaved-buffers-stay")
+def test_a_cache_stays_with_a_key_that_was_a_buffer_until_the_peer_replaced_it():
+    (peers_root, peer), (root, own) = (with_an_aliased_key(seed) for seed in (1, 2))
+    peer.save()
+    peers_root.basis = torch.tensor([3])
+    index, tensors = peer.save()
+    own.load(index, dict(enumerate(tensors)))
+    assert int(root.child.basis) == -int(root.child.cache)
+
+
+def test_persistent_buffers_can_still_be_swapped():
+    model = holding(positions=torch.arange(4))
+    model.norm = torch.nn.BatchNorm1d(2)
+    (unsaved := Unsaved([model])).save()
+    torch.utils.swap_tensors(model.norm.running_mean, torch.ones(2))  # as load_state_dict() does under PyTorch's flag
+    assert model.norm.running_mean.tolist() == [1, 1] and unsaved.save()[1]

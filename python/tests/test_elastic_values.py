@@ -7,8 +7,10 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from sites import Trainer, failed, sites  # noqa: F401
+from conftest import SITES
+from sites import Trainer, ddp, failed, network, sites  # noqa: F401
 from test_elastic_state import Forgetful, Held, relaunch_north
+from torch.distributed.tensor.placement_types import _StridedShard
 
 from braid.torch.elastic._packed import Packed, unpack
 from braid.torch.elastic._state import _digests
@@ -123,3 +125,25 @@ def test_a_pickled_tensor_is_not_compared_by_its_address():
     tensors = torch.ones(2), torch.ones(2)
     one, other = (_digests({"part": pickle.dumps(tensor)}) for tensor in tensors)
     assert one == other
+
+
+def test_the_placement_of_fsdp_under_tensor_parallelism_travels():
+    """PyTorch 2.11 does not allow it by itself."""
+    placement, allowed = _StridedShard(0, split_factor=2), set(torch.serialization.get_safe_globals())
+    assert unpack(Packed(placement, {}).whole())[0] == placement
+    assert set(torch.serialization.get_safe_globals()) == allowed
+
+
+def with_a_quantized_layer(rank):
+    model = network()
+    torch.manual_seed(SITES.index(rank.site))
+    base = torch.ao.quantization.quantize_dynamic(torch.nn.Sequential(torch.nn.Linear(8, 8)))
+    values = [(1.0, 0.5), (2.0, 0.5), (2.0, 1.0)]  # the first and the last have the same integers
+    digests = {_digests({"q": torch.quantize_per_tensor(torch.tensor([x]), scale, 0, torch.qint8)})[0] for x, scale in values}
+    weights = Trainer(ddp(torch.nn.Sequential(base, model))).join(3).train(2)
+    return len(digests), base[0].weight().dequantize().tolist(), weights
+
+
+def test_a_quantized_layer_is_handed_over_and_compared(sites):
+    sites.launch(with_a_quantized_layer)
+    assert sites.result()[0] == 3

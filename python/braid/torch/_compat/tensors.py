@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -37,3 +38,9 @@ def is_plain(tensor: torch.Tensor) -> bool:
     """Whether its elements are the bytes in its memory."""
     is_wrapper = type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
     return not (is_wrapper or tensor.is_quantized or tensor.is_nested or torch._C._functorch.is_functorch_wrapped_tensor(tensor))
+
+
+def private_placements() -> set[type]:
+    """FSDP2's placement under tensor parallelism, which 2.11 does not let torch.load() make. None until DTensor is in use."""
+    strided = getattr(sys.modules.get("torch.distributed.tensor.placement_types"), "_StridedShard", None)
+    return {strided} if strided else set()

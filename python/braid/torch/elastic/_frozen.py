@@ -90,8 +90,10 @@ class Freezes:
 
 
 def _layout(weight: Any) -> object:
-    """Which part of the weight this rank holds, and in what type."""
+    """Which part of the weight this rank holds, and in what type. Only the dimensions of a mesh that cut it count."""
     if not hasattr(weight, "device_mesh"):
         return weight.dtype, tuple(weight.shape)
     mesh = weight.device_mesh
-    return weight.dtype, tuple(local(weight).shape), *weight.placements, tuple(mesh.shape), tuple(mesh.get_coordinate() or ())
+    dimensions = zip(weight.placements, mesh.shape, mesh.get_coordinate() or ())
+    cuts = [(placement, size, index) for placement, size, index in dimensions if size > 1 and not placement.is_replicate()]
+    return weight.dtype, tuple(local(weight).shape), *cuts

@@ -23,6 +23,8 @@ from .._models._objects import SCALARS, attributes, is_object
 Tensor = torch.Tensor
 # The name of the module that holds a value, or "" if it is in an object, which many may share; and the way to it.
 Place = tuple[str, str]
+# A buffer's name, and the offset and shape of a part of it.
+Alias = tuple[str, int, tuple[int, ...]]
 
 NOT_OWN = {*vars(torch.nn.Module()), RECORDERS_MARK}
 _CONSTANTS = *SCALARS, range, enum.Enum, PurePath, torch.dtype, np.generic
@@ -36,22 +38,24 @@ class Keys:
 
     def __init__(self, models: Iterable[torch.nn.Module]) -> None:
         self._models = list(models)
-        self._buffers = WeakIdKeyDictionary()  # the names of those that there are now, by tensor and by memory
+        # The names of the unsaved ones that there are now, by tensor and by memory.
+        # Not the persistent: load_state_dict() may swap those, which a weak reference forbids.
+        self._buffers = WeakIdKeyDictionary()
         for number, model in enumerate(self._models):
-            for name, (module, key) in (slots(model, persistent=True) | slots(model, persistent=False)).items():
+            for name, (module, key) in slots(model, persistent=False).items():
                 if (buffer := getattr(module, key)) is not None and can_travel(buffer):
                     self._buffers[buffer] = f"{number}.{name}"
                     if (memory := local(buffer).untyped_storage()).nbytes() == local(buffer).nbytes:
                         self._buffers[memory] = f"{number}.{name}"
         self._first = self._now()
 
-    def as_alias(self, value: Any) -> object:
-        """Which part of which buffer it is, if any. Its values follow that buffer's, so they are no key."""
+    def as_alias(self, value: Any) -> Alias | None:
+        """Which part of which unsaved buffer it is, if any. Its values follow that buffer's, so they are no key."""
         if not issubclass(type(value), Tensor) or not can_travel(value):
             return None
         own = local(value)
         name = self._buffers.get(value) or self._buffers.get(own.untyped_storage())
-        return name and (name, own.storage_offset(), tuple(own.shape))
+        return (name, int(own.storage_offset()), tuple(own.shape)) if name else None
 
     def changes(self) -> dict[Place, int]:
         return self._changed(self._now())

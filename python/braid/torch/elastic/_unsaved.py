@@ -6,7 +6,7 @@ import dataclasses
 import enum
 import types
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -131,16 +131,30 @@ class Unsaved:
         return doubtful
 
     def _takers(self, index: Modules, keepers: set[str]) -> list[tuple[str, torch.nn.Module, dict[str, Tensor]]]:
-        """The modules that are like their peers, and share no buffer with one that keeps its own."""
+        """The modules that are like their peers, and share no buffer with one that keeps its own, even by an attribute."""
         everyone, keys = list(self._all()), self._begin()
         names = {name for name, module, own in everyone if name in index and index[name][0] == _likeness(module, own, keys)}
         names -= keepers
+        held = {name: _held(name, module, own, keys) for name, module, own in everyone}
         while True:
-            kept = {id(buffer) for name, _, buffers in everyone if name not in names for buffer in buffers.values()}
-            bound = {name for name, _, buffers in everyone if name in names and not kept.isdisjoint(map(id, buffers.values()))}
+            kept = {buffer for name in held.keys() - names for buffer in held[name]}
+            bound = {name for name in names if not kept.isdisjoint(held[name])}
             if not bound:
                 return [entry for entry in everyone if entry[0] in names]
             names -= bound
+
+
+def _held(name: str, module: torch.nn.Module, buffers: Mapping[str, Tensor], keys: Keys) -> set[int | str]:
+    """The ids and names of its buffers, and the names of those that its attributes are aliases of."""
+    held: set[int | str] = {*map(id, buffers.values()), *(f"{name.rstrip('.')}.{key}" for key in buffers)}
+
+    def note(value: Tensor) -> bool:
+        if alias := keys.as_alias(value):
+            held.add(alias[0])
+        return True  # so that its values are not read
+
+    _values([value for key, value in vars(module).items() if key not in NOT_OWN], note)
+    return held
 
 
 def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor], keys: Keys) -> int | None:
@@ -148,15 +162,15 @@ def _likeness(module: torch.nn.Module, buffers: Mapping[str, Tensor], keys: Keys
     if not all(map(can_travel, buffers.values())):
         return None
     shapes = sorted((key, tuple(local(buffer).shape), str(buffer.dtype)) for key, buffer in buffers.items())
-    values = {key: _values(value, keys) for key, value in vars(module).items() if key not in NOT_OWN}
+    values = {key: _values(value, keys.as_alias) for key, value in vars(module).items() if key not in NOT_OWN}
     # Those without values are left out, since FSDP2's have random names.
     return digest((shapes, sorted(item for item in values.items() if item[1])))
 
 
-def _values(value: Any, keys: Keys, within: tuple[int, ...] = ()) -> list[int]:
+def _values(value: Any, as_alias: Callable[[Tensor], object], within: tuple[int, ...] = ()) -> list[int]:
     """Digests of the plain values in it. Other objects give none, since they may differ between any two processes."""
     if isinstance(value, Tensor):
-        return [digest(keys.as_alias(value) or (tuple(value.shape), digest(value)))] if can_travel(value) else []
+        return [digest(as_alias(value) or (tuple(value.shape), digest(value)))] if can_travel(value) else []
     if isinstance(value, np.ndarray) and not value.dtype.hasobject:
         return [digest((value.shape, np.asarray(value).tobytes(), np.ma.getmask(value).tobytes()))]
     if isinstance(value, (int, float, complex, str, bytes, range, enum.Enum, torch.dtype, np.generic)):
@@ -168,5 +182,5 @@ def _values(value: Any, keys: Keys, within: tuple[int, ...] = ()) -> list[int]:
         value = getattr(value, "__dict__", {})
     if isinstance(value, (dict, set, frozenset)):
         items = value.items() if isinstance(value, dict) else value
-        return sorted(digest(found) for item in items if (found := _values(item, keys, within)))
-    return [number for item in value for number in _values(item, keys, within)] if isinstance(value, (list, tuple)) else []
+        return sorted(digest(found) for item in items if (found := _values(item, as_alias, within)))
+    return [number for item in value for number in _values(item, as_alias, within)] if isinstance(value, (list, tuple)) else []

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import torch
 from conftest import SITES
-from sites import Trainer, ddp, failed, network, sites  # noqa: F401
+from sites import Trainer, ddp, failed, fsdp, network, sites  # noqa: F401
 from test_elastic_state import Forgetful, Held, relaunch_north
 from torch.distributed.tensor.placement_types import _StridedShard
 
@@ -147,3 +147,16 @@ def with_a_quantized_layer(rank):
 def test_a_quantized_layer_is_handed_over_and_compared(sites):
     sites.launch(with_a_quantized_layer)
     assert sites.result()[0] == 3
+
+
+def with_a_quantized_buffer(rank):
+    model = network()
+    model.register_buffer("table", torch.quantize_per_tensor(torch.ones(4), 0.5, 0, torch.qint8))
+    with pytest.raises(TypeError, match="quantized buffer"):
+        Trainer(fsdp(model)).join(3).train(2)
+    return True
+
+
+def test_a_quantized_buffer_is_refused(sites):
+    sites.launch(with_a_quantized_buffer)
+    assert sites.result()

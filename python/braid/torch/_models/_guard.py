@@ -80,6 +80,8 @@ def digest(value: Any) -> int:
     """A number for a tensor's bits, or this rank's shard of them, the same on every device."""
     if not isinstance(value, Tensor):
         return _number(value)
+    if value.is_quantized:  # PyTorch crashes on a view of its memory
+        return _number((value.dtype, digest(value.int_repr()), digest(value.dequantize())))
     flat = flatten([value.to_local() if hasattr(value, "to_local") else value.to_dense()])
     return _number(word_sums(flat).tolist() if flat.numel() else [])
 

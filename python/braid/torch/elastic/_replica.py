@@ -120,6 +120,8 @@ class Buffers:
         self._kept = {name for name, buffer in module.named_buffers() if id(buffer) in kept}
         self._left_out = {name for name, _ in module.named_buffers(remove_duplicate=False)} - self._kept
         self._agreed: Tensor | None = None
+        if any(tensor.is_quantized for tensor in self._filled()):
+            raise TypeError("Braid cannot share a quantized buffer between sites: register it with persistent=False")
 
     def digests(self) -> list[int]:
         return [digest(tensor) for tensor in self._tensors()]

@@ -149,8 +149,6 @@ def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     if isinstance(value, (Mapping, list, tuple)):
         for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
             yield from _leaves(f"{name}.{key}", item)
-    elif isinstance(value, Tensor) and value.is_quantized:  # on which digest() would crash
-        yield name, digest((value.dtype, digest(value.int_repr()), digest(value.dequantize())))
     elif isinstance(value, (Tensor, int, float, complex, str, torch.dtype, np.generic)):
         yield name, value
     elif isinstance(value, (set, frozenset)):  # whose order differs between processes

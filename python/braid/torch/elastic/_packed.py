@@ -66,8 +66,9 @@ class Packed:
 def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
     """The description, and tensors on the CPU that share no memory with the bytes."""
     start = 8 + int.from_bytes(data[:8].tobytes(), "little")
+    harmless = _HARMLESS | private_placements()
     # The block's end forbids all that it was given, even what the script had allowed.
-    with torch.serialization.safe_globals(list((_HARMLESS | private_placements()).difference(torch.serialization.get_safe_globals()))):
+    with torch.serialization.safe_globals(list(harmless.difference(torch.serialization.get_safe_globals()))):
         description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
     for number, (shape, stride, dtype) in layouts.items():
         tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")

@@ -295,3 +295,11 @@ These were run on `2fca1d21`, with and without their fixes. All pass with them.
 
 The expected failure `TestAnUploadThatItsClosedWritersKernelDropsIsDeliveredOrReported`, in `talking_test.go`, now has a writer on another machine. An independent reader found that change right:
 the local case is fixed, and is tested more strictly. `TestALineFromItsReaderCutsNoUploadThatAClosedProgramsKernelHolds` demands delivery, where the old test also took an error.
+
+## All of a module's buffers or none
+
+An independent reader went through `4a17e574`.
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_cache_keeps_to_its_key_through_drawn_returns` demands all of a module's buffers or none | The old form was wrong: it demanded a mix that the docs forbid. But the new one never required that module to take anything. It now also asserts that the module has its peer's buffers after the first loads |

@@ -185,6 +185,20 @@ func TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused(t *t
 	closeAmid(t, "b1 paused")
 }
 
+func TestASiteThatHasCaughtUpGoesOnThoughTheLastMemberClosedAndEndedInACut(t *testing.T) {
+	known.Issue(t, "close-in-an-outage-strands-a-site", "it never came true that they go on")
+	performLull(t, 1, func(l *lull) {
+		l.split(1)
+		time.Sleep(2 * time.Second)
+		l.closeA()
+		l.crash(l.a0, l.a1)
+		time.Sleep(2 * time.Second)
+		l.split()
+		l.end()
+		l.goOn(l.b0)
+	})
+}
+
 func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T) {
 	known.Issue(t, "caught-up-host-is-not-counted", "live hosts have every part, and a0 is told .*job is lost")
 	for minSites := 1; minSites <= 2; minSites++ {

@@ -303,3 +303,12 @@ An independent reader went through `4a17e574`.
 | Change | Verdict |
 | --- | --- |
 | `test_a_cache_keeps_to_its_key_through_drawn_returns` demands all of a module's buffers or none | The old form was wrong: it demanded a mix that the docs forbid. But the new one never required that module to take anything. It now also asserts that the module has its peer's buffers after the first loads |
+
+## Idle members, and rules that were taken back
+
+A reader who had written neither change went through these.
+
+| Change | Verdict |
+| --- | --- |
+| [The members take steps while a site rejoins](bugs/rejoin-beside-idle-members.md) (`e8db20fc`) | The old test was wrong. The new one has the same limits and assertions |
+| Three forms of a stage expect a stop, and two late writes are expected failures (`72adeae9`) | **The old test was right, and the new one is less strict.** It stands only because the rules that passed it caused worse bugs and were undone. The bugs are open again: [the stop](bugs/torn-check-stops-right-programs.md) and [the late write](bugs/write-after-the-block-stays.md) |

@@ -183,3 +183,22 @@ func TestWhatTheFirstReleaseWroteIsExported(t *testing.T) {
 		}
 	})
 }
+
+func TestExportReadsANodeFileAsItsNodeWill(t *testing.T) {
+	const whole = "role: host\nsite: east\noffer:\n  - name: ckpt\n    path: in\n"
+	wide := []byte{0xff, 0xfe}
+	for _, b := range []byte(whole) {
+		wide = append(wide, b, 0)
+	}
+	s := testStore(t)
+	path := NodeFile(s.dir, eastHost)
+	for how, text := range map[string]string{"cut": whole[:len(whole)-len("    path: in\n")], "mistyped": whole + "    from: [wets]\n", "UTF-16": string(wide)} {
+		t.Run(how, func(t *testing.T) {
+			check(t, os.WriteFile(path, []byte(text), 0))
+			wantError(t, send(t, s, t.TempDir()), path)
+		})
+	}
+	machine := t.TempDir()
+	check(t, errors.Join(os.WriteFile(path, []byte(whole+"    from: [west]\n"), 0), send(t, s, machine)))
+	must(LoadNode(NodeFile(machine, eastHost)))
+}

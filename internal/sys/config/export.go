@@ -32,11 +32,11 @@ func (s *Store) Export(site string, roles []pki.Role) ([]NodeFolder, error) {
 			continue
 		}
 		status, err := s.Status(id)
-		if err != nil {
-			return nil, err
-		}
 		if status.Revoked {
 			continue
+		}
+		if err != nil {
+			return nil, err
 		}
 		folder, err := s.readFolder(id)
 		if err != nil {
@@ -73,13 +73,13 @@ func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
 
 // checkFolder refuses a file that the node could not start from, since it would replace what may be the only good copy.
 func (s *Store) checkFolder(id pki.Identity, folder NodeFolder) error {
-	if err := checkSettingsOf(id, unseal(folder.Files[nodeName])); err != nil {
+	if err := s.checkSettingsOf(id, folder.Files[nodeName]); err != nil {
 		return fmt.Errorf("%s: %w; correct it, or copy it back from its machine. If no copy is left, delete it, and braid cert issue %v makes one with default settings",
 			s.nodePath(id, nodeName), err, id)
 	}
 	cert, err := s.authority.IssuedTo(id, folder.Files[certificateName])
 	if err != nil {
-		return fmt.Errorf("%s: %w; copy it back from its machine, or delete it and run braid cert issue %v", s.nodePath(id, certificateName), err, id)
+		return fmt.Errorf("%s: %w; copy it and %s back from their machine, or delete both and run braid cert issue %v", s.nodePath(id, certificateName), err, keyName, id)
 	}
 	if err := pki.CheckKey(folder.Files[keyName], cert); err != nil {
 		return s.keyError(id, err)
@@ -87,10 +87,13 @@ func (s *Store) checkFolder(id pki.Identity, folder NodeFolder) error {
 	return nil
 }
 
-func checkSettingsOf(id pki.Identity, data []byte) error {
-	settings, err := parseNode(data)
+func (s *Store) checkSettingsOf(id pki.Identity, sealed []byte) error {
+	settings, err := parseNode(unseal(sealed)) // for the lines' own numbers
 	if err != nil {
 		return err
+	}
+	if _, err := parseNode(sealed); err != nil {
+		return fmt.Errorf("it must be plain UTF-8, with no byte order mark: %w", err)
 	}
 	named := settings.identity()
 	if octal, differs := asOctal(settings.written["id"]); differs && id.ID == octal { // as loadNode reads it
@@ -99,7 +102,7 @@ func checkSettingsOf(id pki.Identity, data []byte) error {
 	if named != id {
 		return fmt.Errorf("role, site, id: it is for %v", named)
 	}
-	return nil
+	return (&Node{Identity: id, Cluster: s.cluster}).adoptHostSettings(settings)
 }
 
 // An archive cannot leave a file alone, so the next export would undo an edit of the node file that it sent. That copy

@@ -79,7 +79,7 @@ func OpenStore(dir string) (*Store, error) {
 func (s *Store) Cluster() *Cluster { return s.cluster }
 
 // Issue writes the folder of a node that has none, or gives a revoked node a
-// new key and certificate. The revoked key is renamed, not overwritten.
+// new key and certificate. The revoked key is renamed, not overwritten, and so is one that was never the node's.
 func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
 	if err := s.checkListed(id); err != nil {
 		return err
@@ -89,12 +89,14 @@ func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
 		return err
 	}
 	if key := s.nodePath(id, keyName); !missing(key) {
-		if status.Revoked {
+		if !status.Revoked && s.HasNodeFile(id) && !missing(s.nodePath(id, certificateName)) {
+			return fmt.Errorf("%s already has a key; renew its certificate, or revoke it first to replace the key", id)
+		}
+		data, unread := os.ReadFile(key) // writeNode reports that
+		if status.Revoked || (unread == nil && s.checkOwnKey(id, data) != nil) {
 			if err := retireKey(key); err != nil {
 				return err
 			}
-		} else if s.HasNodeFile(id) && !missing(s.nodePath(id, certificateName)) {
-			return fmt.Errorf("%s already has a key; renew its certificate, or revoke it first to replace the key", id)
 		}
 	}
 	if err := s.writeNode(id, lifetime); err != nil {
@@ -137,13 +139,27 @@ func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("renew %s: %w; restore its folder, or run braid cert issue for a new key", id, err)
 	}
-	if err := pki.CheckKey(key, nil); err != nil {
+	if err := s.checkOwnKey(id, key); err != nil {
 		return s.keyError(id, err)
 	}
 	if err := s.certify(id, key, lifetime); err != nil {
 		return fmt.Errorf("renew %s: %w", id, err)
 	}
 	return nil
+}
+
+// checkOwnKey compares a key with the node's certificate in its folder, or else with those on record. With none of either, it passes.
+func (s *Store) checkOwnKey(id pki.Identity, key []byte) (flaw error) {
+	if cert := s.found[id]; cert != nil {
+		return pki.CheckKey(key, cert)
+	}
+	certs, _ := s.issued(id) // Status has reported a damaged record
+	for _, cert := range certs {
+		if flaw = pki.CheckKey(key, cert); flaw == nil {
+			break
+		}
+	}
+	return flaw
 }
 
 func (s *Store) keyError(id pki.Identity, flaw error) error {
@@ -178,10 +194,11 @@ func (s *Store) Revoke(ids ...pki.Identity) error {
 }
 
 // Status describes the certificate in a node's folder, or else the newest that it was issued.
+// If it knows of none, that is an error, and Revoked still says whether the node's name is.
 func (s *Store) Status(id pki.Identity) (CertificateStatus, error) {
 	certs, err := s.issued(id)
 	if err != nil {
-		return CertificateStatus{}, err
+		return CertificateStatus{Revoked: errors.Is(err, errNeverIssued) && s.revoked.Bans(id)}, err
 	}
 	cert := certs[len(certs)-1]
 	held := cmp.Or(s.found[id], cert) // an older one, if the folder has been restored
@@ -237,6 +254,9 @@ func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
 	key, err := readOrCreateKey(s.nodePath(id, keyName))
 	if err != nil {
 		return err
+	}
+	if err := pki.CheckKey(key, nil); err != nil {
+		return s.keyError(id, err)
 	}
 	if err := s.publishTo(id); err != nil {
 		return err

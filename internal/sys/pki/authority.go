@@ -291,6 +291,9 @@ func (r *Revocations) Has(cert *x509.Certificate) bool {
 	return r.keys[keyOf(cert.SerialNumber)] || slices.ContainsFunc(r.bans[nameHash(cert.Subject.CommonName)], applies)
 }
 
+// Bans reports whether a node has ever been revoked by name.
+func (r *Revocations) Bans(id Identity) bool { return len(r.bans[nameHash(id.String())]) > 0 }
+
 func (r *Revocations) covers(other *Revocations) bool {
 	for key := range other.keys {
 		if !r.keys[key] {

@@ -155,7 +155,8 @@ func (s *Store) checkOwnKey(id pki.Identity, key []byte) (flaw error) {
 	}
 	certs, _ := s.issued(id) // Status has reported a damaged record
 	for _, cert := range certs {
-		if flaw = pki.CheckKey(key, cert); flaw == nil {
+		flaw = pki.CheckKey(key, cert)
+		if flaw == nil {
 			break
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
@@ -79,5 +80,14 @@ func TestANodeThatLostOnlyItsCertificateKeepsItsKey(t *testing.T) {
 		key := must(os.ReadFile(s.nodePath(id, keyName)))
 		check(t, errors.Join(s.Issue(id, pki.DefaultLifetime), s.Renew(id, pki.DefaultLifetime)))
 		check(t, pki.CheckKey(key, presented(s, id).PeerCertificates[0]))
+	}
+}
+
+func TestInitCertifiesNoKeyThatWasNeverTheNodes(t *testing.T) {
+	known.Issue(t, "advice-keeps-the-old-authoritys-key", "another authority's key is certified")
+	s, stray := testStore(t), must(os.ReadFile(testStore(t).nodePath(eastHost, keyName)))
+	check(t, errors.Join(os.WriteFile(s.nodePath(eastHost, keyName), stray, 0), os.Remove(s.nodePath(eastHost, certificateName))))
+	if Init(testCluster(), s.dir) == nil && pki.CheckKey(stray, presented(s, eastHost).PeerCertificates[0]) == nil {
+		t.Error("another authority's key is certified")
 	}
 }

@@ -42,6 +42,13 @@ Once a commit needed notes at two relays. The emulator fell behind in the run th
 
 A pass of DDP took 3.94, 3.86 and 3.84 s on ba4460d8, and 3.93, 3.87 and 3.83 s on 155a1432. `Elastic`'s copy of the trained weights in each attempt was not timed.
 
+With all the fixes:
+
+| | ba4460d8 | ff950dd0 |
+| --- | --- | --- |
+| `larkspur.json` | 2.38, 2.45, 2.39 | 2.45, 2.42, 2.40 |
+| `chatter.json` | 0.29, 0.29, 0.30 | 0.30, 0.29, 0.29 |
+
 On links of 1 ms, where the hops inside a site count, [a small step took 38 ms in place of 28](bugs/counters-test-times-the-machine.md), on a shared machine.
 
 Each bug's own file has what it costs in waits, memory and round trips.

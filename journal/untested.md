@@ -14,3 +14,4 @@
 | [A target of 0.2.0 fails other targets with stale pieces](bugs/old-receiver-passes-on-stale-pieces.md) | It needs a build of 0.2.0 |
 | [A right DiLoCo site is stopped if every member skips the optimizer's step as it returns](bugs/diloco-first-iteration-at-the-old-rate.md) | It follows from the code. No test was written |
 | [A spare waits to join a lost job, and a woken sole member loses one](bugs/loss-is-never-said.md) | Each needs a wake within 0.4 s. No test was written |
+| [A node of a test's lab had gone](bugs/node-of-a-test-lab-had-gone.md) | It was seen once |

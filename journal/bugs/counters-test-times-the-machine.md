@@ -10,7 +10,7 @@ No step took over 1.1 s, and none was in doubt for long: they came steadily, but
 | one lab on eight cores | 28 ms | 38 ms |
 | four labs on four cores | 63 to 92 ms | 95 to 109 ms |
 
-**Cause.** The test waited for a thousand commits with a helper that allows a minute, and so demanded 60 ms a step of any machine.
+**Cause.** The test waited for a thousand commits with `eventually`, which allows a minute, and so demanded 60 ms a step of any machine.
 A step here is a chain of processes that wake each other, at 1 to 4 ms a hop. [Notes](relay-denies-its-note.md) added a round trip to two relays of the site, which used up most of the margin.
 
 **Wrong guess.** That a note waited for a timer, since 10 ms is a relay's tick. In a trace each was answered at the first asking, after 1 to 7 ms.

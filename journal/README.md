@@ -5,6 +5,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes after 9d5efc6 no longer resolve, and the code of designs that lost in that time is gone.
 
 **Figures**
+- [where-the-time-goes.md](where-the-time-goes.md): the main job on 492 machines, by phase, beside its limit
 - [figures.md](figures.md): every target beside what was measured
 - [cost-of-fixes.md](cost-of-fixes.md): the fixes since 0.2.0, timed beside it
 - [untested.md](untested.md): open bugs that have no test

@@ -123,4 +123,4 @@ These are of streams.
 
 ## Known issues
 
-All the other limits are in [the README](../README.md#known-issues).
+All the other limits are in [the known issues](../docs/known-issues.md).

@@ -1,7 +1,7 @@
 // Package known marks the tests of bugs that are still open.
 //
 // Such a test is expected to fail. It fails the run once its bug has gone, or if it fails
-// for another reason, so the README's list of known issues cannot go stale.
+// for another reason, so the list of known issues cannot go stale.
 package known
 
 import (
@@ -35,7 +35,7 @@ func Issue(t *testing.T, name, failure string) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()):
 		t.Skipf("known issue %s cannot be shown here:\n%s", name, output)
 	case err == nil:
-		t.Fatalf("known issue %s did not show: if it is fixed, take this mark off, and its line out of the README", name)
+		t.Fatalf("known issue %s did not show: if it is fixed, take this mark off, and its line out of docs/known-issues.md", name)
 	case !regexp.MustCompile(failure).Match(output), strings.Contains(string(output), "\npanic: ") && !strings.Contains(failure, "panic"):
 		t.Fatalf("known issue %s should fail with %q, and ended with %v:\n%s", name, failure, err, output)
 	}

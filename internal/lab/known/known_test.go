@@ -48,16 +48,14 @@ const root = "../../.."
 var (
 	// mark finds a known issue's name in a test, of Go or of Python.
 	mark = regexp.MustCompile(`(?:known\.Issue\(t, "|known issue: )([a-z0-9-]+)"`)
-	// entry finds it in the README.
-	entry = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
+	// entry finds it in the list.
+	entry = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
-func TestTheREADMEListsExactlyTheMarkedIssues(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed, marked := namesIn(section, entry), namesIn(allTests(t), mark)
+func TestTheManualListsExactlyTheMarkedIssues(t *testing.T) {
+	listed, marked := namesIn(read(t, filepath.Join(root, "docs/known-issues.md")), entry), namesIn(allTests(t), mark)
 	if !slices.Equal(listed, marked) {
-		t.Errorf("the README's known issues are\n%v\nand the tests are marked with\n%v", listed, marked)
+		t.Errorf("the known issues are\n%v\nand the tests are marked with\n%v", listed, marked)
 	}
 	for _, name := range listed {
 		read(t, filepath.Join(root, "journal/bugs", name+".md"))

@@ -97,7 +97,7 @@ func SyncFolder(path string) error {
 }
 
 // readOrCreateKey is the only writer of keys, and never overwrites one.
-func readOrCreateKey(path string) ([]byte, error) {
+func readOrCreateKey(path, heading string) ([]byte, error) {
 	key, err := os.ReadFile(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
@@ -109,6 +109,7 @@ func readOrCreateKey(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	key = append([]byte(heading), key...)
 	return key, createFile(path, key, secretMode)
 }
 

@@ -126,7 +126,7 @@ func createAuthority(cluster, dir string) error {
 	if err := MakeFolder(filepath.Join(folder, issuedFolder)); err != nil {
 		return err
 	}
-	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName))
+	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName), "")
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func createKeys(c *Cluster, last *Store, dir string) error {
 		if last != nil && (last.cluster.Has(id) || last.isRevoked(id)) {
 			continue
 		}
-		if _, err := readOrCreateKey(filepath.Join(dir, folderName(id), keyName)); err != nil {
+		if _, err := readOrCreateNodeKey(dir, id); err != nil {
 			return fmt.Errorf("%s: %w", id, err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
@@ -83,11 +82,52 @@ func TestANodeThatLostOnlyItsCertificateKeepsItsKey(t *testing.T) {
 	}
 }
 
+// withoutHeading returns a key as the first releases wrote it.
+func withoutHeading(key []byte) []byte { return key[bytes.Index(key, []byte("-----BEGIN")):] }
+
 func TestInitCertifiesNoKeyThatWasNeverTheNodes(t *testing.T) {
-	known.Issue(t, "advice-keeps-the-old-authoritys-key", "another authority's key is certified")
-	s, stray := testStore(t), must(os.ReadFile(testStore(t).nodePath(eastHost, keyName)))
-	check(t, errors.Join(os.WriteFile(s.nodePath(eastHost, keyName), stray, 0), os.Remove(s.nodePath(eastHost, certificateName))))
-	if Init(testCluster(), s.dir) == nil && pki.CheckKey(stray, presented(s, eastHost).PeerCertificates[0]) == nil {
-		t.Error("another authority's key is certified")
+	for _, recorded := range []bool{true, false} {
+		for _, neighbours := range []bool{true, false} {
+			for _, form := range []func([]byte) []byte{bytes.Clone, withoutHeading} {
+				s, grown, id := forgotten(t)
+				if recorded {
+					check(t, errors.Join(Init(grown, s.dir), os.Remove(s.nodePath(id, certificateName))))
+				}
+				from := s.nodePath(eastHost, keyName)
+				if !neighbours {
+					other, _, _ := forgotten(t)
+					from = other.nodePath(id, keyName)
+				}
+				path, stray := s.nodePath(id, keyName), form(must(os.ReadFile(from)))
+				check(t, os.WriteFile(path, stray, 0))
+				wantError(t, Init(grown, s.dir), path, "braid cert revoke")
+				if !missing(s.nodePath(id, certificateName)) || !bytes.Equal(stray, must(os.ReadFile(path))) {
+					t.Fatalf("recorded %v, a neighbour's %v: the stray key is certified, or lost", recorded, neighbours)
+				}
+
+				s = must(OpenStore(s.dir))
+				if err := s.Revoke(id); recorded {
+					check(t, err)
+				}
+				check(t, errors.Join(s.Issue(id, pki.DefaultLifetime), Init(grown, s.dir)))
+				if pki.CheckKey(stray, presented(s, id).PeerCertificates[0]) == nil {
+					t.Error("the advice had the stray key certified")
+				}
+			}
+		}
 	}
+}
+
+func TestIssueCertifiesNoStrayKeyOfANodeWithNoRecord(t *testing.T) {
+	s, _, id := forgotten(t)
+	check(t, os.WriteFile(s.nodePath(id, keyName), must(os.ReadFile(s.nodePath(eastHost, keyName))), 0))
+	wantError(t, s.Issue(id, pki.DefaultLifetime), s.nodePath(id, keyName))
+}
+
+func TestAKeyWithNoHeadingIsCertifiedAgainIfItIsOnRecord(t *testing.T) {
+	s := testStore(t)
+	path := s.nodePath(eastHost, keyName)
+	key := withoutHeading(must(os.ReadFile(path)))
+	check(t, errors.Join(os.WriteFile(path, key, 0), os.Remove(s.nodePath(eastHost, certificateName)), Init(testCluster(), s.dir)))
+	check(t, pki.CheckKey(key, presented(s, eastHost).PeerCertificates[0]))
 }

@@ -92,8 +92,8 @@ func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
 		if !status.Revoked && s.HasNodeFile(id) && !missing(s.nodePath(id, certificateName)) {
 			return fmt.Errorf("%s already has a key; renew its certificate, or revoke it first to replace the key", id)
 		}
-		data, unread := os.ReadFile(key) // writeNode reports that
-		if status.Revoked || (unread == nil && s.checkOwnKey(id, data) != nil) {
+		data, unread := os.ReadFile(key) // writeNode reports that, and the stray key of a node that has no record
+		if status.Revoked || (err == nil && unread == nil && s.checkOwnKey(id, data) != nil) {
 			if err := retireKey(key); err != nil {
 				return err
 			}
@@ -146,21 +146,6 @@ func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
 		return fmt.Errorf("renew %s: %w", id, err)
 	}
 	return nil
-}
-
-// checkOwnKey compares a key with the node's certificate in its folder, or else with those on record. With none of either, it passes.
-func (s *Store) checkOwnKey(id pki.Identity, key []byte) (flaw error) {
-	if cert := s.found[id]; cert != nil {
-		return pki.CheckKey(key, cert)
-	}
-	certs, _ := s.issued(id) // Status has reported a damaged record
-	for _, cert := range certs {
-		flaw = pki.CheckKey(key, cert)
-		if flaw == nil {
-			break
-		}
-	}
-	return flaw
 }
 
 func (s *Store) keyError(id pki.Identity, flaw error) error {
@@ -252,11 +237,11 @@ func (s *Store) HasNodeFile(id pki.Identity) bool { return !missing(s.nodePath(i
 
 // writeNode writes the certificate last: a folder that has one is complete.
 func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
-	key, err := readOrCreateKey(s.nodePath(id, keyName))
+	key, err := readOrCreateNodeKey(s.dir, id)
 	if err != nil {
 		return err
 	}
-	if err := pki.CheckKey(key, nil); err != nil {
+	if err := s.checkOwnKey(id, key); err != nil && !s.madeFor(id, key) { // a revoked node's new key is not yet its certificate's
 		return s.keyError(id, err)
 	}
 	if err := s.publishTo(id); err != nil {

@@ -165,6 +165,7 @@ func (o *Options) load() (*scenario.Scenario, error) {
 			return nil, fmt.Errorf("--without %s: name some of the sites of a scenario that has no streams", site)
 		}
 	}
+	sc.Job.Without = slices.Concat(sc.Job.Without, o.Without)
 	sc.Job.DType = cmp.Or(o.DType, sc.Job.DType)
 	sc.Job.Rings, sc.Job.Steps = cmp.Or(o.Rings, sc.Job.Rings), cmp.Or(o.Steps, sc.Job.Steps)
 	if o.ComputeS != nil {

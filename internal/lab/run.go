@@ -74,7 +74,7 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	sc := whole.Without(options.Without...)
+	sc := whole.Members()
 	work, err := workloadOf(sc, &options)
 	if err != nil {
 		return nil, err
@@ -130,7 +130,7 @@ func (r *runner) start(ctx context.Context) error {
 		return err
 	}
 	options.HostCommand = func(c *cluster.Cluster, host *cluster.Node) []string {
-		if slices.Contains(r.options.Without, host.Site) {
+		if slices.Contains(r.whole.Job.Without, host.Site) {
 			return cluster.Agents(c, host)
 		}
 		return []string{c.Binary(), "lab", "worker", host.File, filepath.Join(c.Dir(), workerSocket)}

@@ -82,6 +82,9 @@ func (c *Cluster) applyAt(fault scenario.Fault, name string) (undos []Undo, err 
 			undos = append(undos, node.Pause())
 		case scenario.Starve:
 			undos = append(undos, node.Starve(fault.Pct))
+		case scenario.Steal:
+			onNetwork(node.Net.Impair(fault))
+			undos = append(undos, node.followSteal())
 		case scenario.Isolate:
 			onNetwork(node.Net.Isolate())
 		default:

@@ -217,9 +217,7 @@ func (n *Node) Pause() Undo {
 
 // Starve pauses the node for pct percent of every 100 ms, until it is undone or the lab closes.
 func (n *Node) Starve(pct float64) Undo {
-	ctx, cancel := context.WithCancel(n.cluster.open)
-	var starving sync.WaitGroup
-	starving.Go(func() {
+	return n.torment(func(ctx context.Context) {
 		ticker := time.NewTicker(starvePeriod)
 		defer ticker.Stop()
 		for ctx.Err() == nil {
@@ -232,9 +230,31 @@ func (n *Node) Starve(pct float64) Undo {
 			waitFor(ctx, ticker.C)
 		}
 	})
+}
+
+// followSteal pauses the node whenever its network is stopped by stolen time, until it is undone or the lab closes.
+func (n *Node) followSteal() Undo {
+	return n.torment(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			from, until := n.Net.Slice()
+			if wait := time.Until(from); wait > 0 {
+				resume := n.Pause()
+				waitFor(ctx, time.After(wait))
+				_ = resume() // never fails
+			}
+			waitFor(ctx, time.After(time.Until(until)))
+		}
+	})
+}
+
+// torment runs a fault's goroutine. Undoing it ends the context, and waits.
+func (n *Node) torment(fault func(context.Context)) Undo {
+	ctx, cancel := context.WithCancel(n.cluster.open)
+	var running sync.WaitGroup
+	running.Go(func() { fault(ctx) })
 	return func() error {
 		cancel()
-		starving.Wait()
+		running.Wait()
 		return nil
 	}
 }

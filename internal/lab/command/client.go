@@ -95,8 +95,10 @@ func newFaultCommand() *cobra.Command {
   loss                   a link, a relay or a host, with --pct
   delay                  a link, a relay or a host, with --ms
   slow                   a relay or a host, with --mbps
+  packets                a relay or a host, with --pps
+  steal                  a relay or a host, with --pct
 
-Kill, pause and starve act on the process that the lab started, not on programs run by
+Kill, pause, starve and steal stop the process that the lab started, not programs run by
 braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 		Example: `  braid lab fault kill relay/oregon/0 --for 10s
   braid lab fault loss link/oregon/tokyo link/tokyo/oregon --pct 20`,
@@ -106,6 +108,7 @@ braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 	cmd.Flags().DurationVar(&lasting, "for", 0, "undo it after this long (default: never)")
 	cmd.Flags().Float64Var(&fault.Pct, "pct", 0, "percent of packets affected, or of time stopped")
 	cmd.Flags().Float64Var(&fault.Mbps, "mbps", 0, "what a slow machine's network carries each way; not scaled")
+	cmd.Flags().Float64Var(&fault.PPS, "pps", 0, "the packets a second that a machine sends and receives, together; not scaled")
 	cmd.Flags().IntVar(&fault.Size, "size", 0, "`bytes` in the largest IP packet that passes")
 	cmd.Flags().Float64Var(&fault.Ms, "ms", 0, "milliseconds of delay to add")
 	cli.RefuseEmpty(cmd.Flags(), "for")

@@ -22,6 +22,8 @@ const (
 	Delay     = "delay"
 	MTU       = "mtu"
 	Slow      = "slow"
+	Steal     = "steal"
+	Packets   = "packets"
 	PowerLoss = "power_loss"
 	OldDisk   = "old_disk"
 	FullDisk  = "full_disk"
@@ -37,6 +39,7 @@ type Fault struct {
 	Pct     float64  `json:"pct,omitempty"`
 	Ms      float64  `json:"ms,omitempty"`
 	Mbps    float64  `json:"mbps,omitempty"`
+	PPS     float64  `json:"pps,omitempty"`
 	Size    int      `json:"size,omitempty"`
 	ForS    float64  `json:"for_s,omitempty"`
 }
@@ -74,6 +77,8 @@ var targetKinds = map[string][]string{
 	Loss:      {KindLink, KindRelay, KindHost},
 	Delay:     {KindLink, KindRelay, KindHost},
 	Slow:      {KindRelay, KindHost},
+	Steal:     {KindRelay, KindHost},
+	Packets:   {KindRelay, KindHost},
 	PowerLoss: {KindRelay, KindHost, KindController, KindSite},
 	OldDisk:   {KindRelay},
 	FullDisk:  {KindRelay},
@@ -87,6 +92,17 @@ type Target struct {
 	To   string // where a link ends
 	N    int    // which relay or host, modulo the number running
 	All  bool   // "*" in place of N
+}
+
+// Names reports whether the target includes machine n of those of a kind that run at a site.
+func (t Target) Names(kind, site string, n, running int) bool {
+	switch t.Kind {
+	case KindSite:
+		return t.Site == site
+	case KindController:
+		return kind == KindController
+	}
+	return t.Kind == kind && t.Site == site && (t.All || t.N%running == n)
 }
 
 // ParseTarget reads a target such as "relay/oregon/3" or "link/oregon/tokyo".

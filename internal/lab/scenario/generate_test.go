@@ -66,7 +66,7 @@ func TestUnrestIsValidAndHasEveryKindOfFault(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(10) {
 		s := base.Unrest(seed)
-		if err := s.Validate(); err != nil || s.Job != base.Elastic().Job || !reflect.DeepEqual(s.Faults, base.Unrest(seed).Faults) {
+		if err := s.Validate(); err != nil || !reflect.DeepEqual(s.Job, base.Elastic().Job) || !reflect.DeepEqual(s.Faults, base.Unrest(seed).Faults) {
 			t.Fatalf("seed %d gives %+v: %v", seed, s.Job, err)
 		}
 		for _, f := range s.Faults {

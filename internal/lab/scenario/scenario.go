@@ -97,6 +97,8 @@ type Job struct {
 	StraggleS float64 `json:"straggle_s,omitempty"`
 	// BackwardS is the time over which a site's shards become ready, after ComputeS.
 	BackwardS float64 `json:"backward_s,omitempty"`
+	// Without names sites that the job leaves out. Their relays may still carry its traffic.
+	Without []string `json:"without,omitempty"`
 	// MinSites makes the job elastic. A site that comes back first fetches StateBytes.
 	MinSites   int   `json:"min_sites,omitempty"`
 	StateBytes int64 `json:"state_bytes,omitempty"`
@@ -158,6 +160,7 @@ func (s *Scenario) Scale(k float64) *Scenario {
 	for i := range c.Faults {
 		c.Faults[i].Targets = slices.Clone(c.Faults[i].Targets)
 		c.Faults[i].Mbps /= k
+		c.Faults[i].PPS /= k
 	}
 	return &c
 }
@@ -190,10 +193,14 @@ func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // Milliseconds converts one of the format's *ms fields.
 func Milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
 
+// Members returns the scenario without the sites that its job leaves out.
+func (s *Scenario) Members() *Scenario { return s.Without(s.Job.Without...) }
+
 // Without returns the scenario as a job that leaves out some sites sees it: with neither them nor their links.
 func (s *Scenario) Without(sites ...string) *Scenario {
 	out := func(site string) bool { return slices.Contains(sites, site) }
 	rest := *s
+	rest.Job.Without = slices.DeleteFunc(slices.Clone(s.Job.Without), out)
 	rest.Sites = slices.DeleteFunc(slices.Clone(s.Sites), func(site Site) bool { return out(site.Name) })
 	rest.Links = slices.DeleteFunc(slices.Clone(s.Links), func(l Link) bool { return out(l.From) || out(l.To) })
 	rest.Tenants = slices.DeleteFunc(slices.Clone(s.Tenants), func(t Tenant) bool { return out(t.From) || out(t.To) })

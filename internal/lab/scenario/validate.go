@@ -12,15 +12,17 @@ import (
 
 // Bounds that catch a slip of units, and keep every time within a time.Duration.
 const (
-	maxRelays  = 256
-	maxCount   = 1 << 20
-	maxBytes   = 1 << 50
-	maxMbps    = 1e7
-	maxMs      = 60e3
-	maxSeconds = 1e7
-	maxSkew    = 10
-	maxFlows   = 256
-	maxPacket  = 65535
+	maxRelays    = 256
+	maxCount     = 1 << 20
+	maxBytes     = 1 << 50
+	maxMbps      = 1e7
+	maxPPS       = 1e10
+	maxStolenPct = 99
+	maxMs        = 60e3
+	maxSeconds   = 1e7
+	maxSkew      = 10
+	maxFlows     = 256
+	maxPacket    = 65535
 	// leastBurstMs keeps an idle link's outages few enough to draw.
 	leastBurstMs = 0.1
 )
@@ -142,7 +144,13 @@ func (c *checker) checkJob(job Job) {
 	c.between("job.compute_s", job.ComputeS, 0, maxSeconds)
 	c.between("job.straggle_s", job.StraggleS, 0, maxSeconds)
 	c.between("job.backward_s", job.BackwardS, 0, maxSeconds)
-	c.between("job.min_sites", float64(job.MinSites), 0, float64(len(c.Sites)))
+	for i, site := range job.Without {
+		c.knownSite(fmt.Sprintf("job.without[%d]", i), site)
+	}
+	members := len(c.Members().Sites)
+	c.require(members > 0, "job.without", "it leaves the job no site; name fewer")
+	c.require(len(job.Without) == 0 || len(c.Streams) == 0, "job.without", "a scenario with streams must have all its sites; remove one or the other")
+	c.between("job.min_sites", float64(job.MinSites), 0, float64(members))
 	c.between("job.grace_s", job.GraceS, 0, maxSeconds)
 	c.require(job.GraceS == 0 || job.MinSites > 0, "job.grace_s", "only an elastic job can have a grace; give min_sites")
 	c.between("job.state_bytes", float64(job.StateBytes), 0, maxBytes)
@@ -169,7 +177,9 @@ func (c *checker) checkFault(at string, f Fault) {
 			c.require(value == 0, at+"."+field, "means nothing to %s; remove it", f.Do)
 		}
 	}
-	amount("pct", "a percentage", f.Pct, 100, Loss, Corrupt, Duplicate, Reorder, Starve)
+	amount("pct", "a percentage", f.Pct, 100, Loss, Corrupt, Duplicate, Reorder, Starve, Steal)
+	c.require(f.Do != Steal || f.Pct <= maxStolenPct, at+".pct", "steal must leave the machine some time; give up to %d, or use isolate and pause", maxStolenPct)
+	amount("pps", "packets a second", f.PPS, maxPPS, Packets)
 	amount("ms", "a time", f.Ms, maxMs, Delay, Late)
 	c.require(f.Do != Late || f.AfterS+f.ForS == 0, at+".do", "late takes its time from ms; remove after_s and for_s")
 	amount("mbps", "a speed", f.Mbps, maxMbps, Slow)

@@ -58,7 +58,7 @@ func beginCalls(t *testing.T, cfg config, sc *scenario.Scenario, startS float64)
 	s := &script{newWorld(scriptSeed(), cfg), t}
 	s.addUplinks(sc)
 	s.bootUntilReady()
-	s.followTraces(sc, func(at time.Duration) float64 { return startS + at.Seconds() })
+	s.newStriker(sc).followTraces(func(at time.Duration) float64 { return startS + at.Seconds() })
 	s.addWeather(sc)
 	return calls{s.joinBulk()}
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/weather"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -13,14 +15,17 @@ type illness struct {
 	deaf    float64       // and of those that come to it from other sites
 	delay   time.Duration // added to all that it sends
 	out, in *link         // its own network, if that is slow
-	wanOnly bool          // loss and delay spare the LAN
-	listens bool          // it is starved, and finishes a handshake all the same
-	rivals  int           // processes that each take as much of its processor as it gets; only with a speed
-	spell   int           // counts starvations, so that an old one's timers stop
+	packets *link         // its kernel, if that limits the packets of both ways together
+	steal   weather.Steal
+	wanOnly bool // loss and delay spare the LAN
+	listens bool // it is starved, and finishes a handshake all the same
+	rivals  int  // processes that each take as much of its processor as it gets; only with a speed
+	spell   int  // counts starvations, so that an old one's timers stop
 }
 
 const (
 	starvePeriod = 100 * time.Millisecond
+	bytesPerMbit = 1e6 / 8
 	cardQueue    = 50 * time.Millisecond
 	// TCP repairs a loss within fastRepair, unless nothing follows the lost packet.
 	fastRepair = 2 * time.Millisecond
@@ -42,6 +47,23 @@ func (w *world) slow(m *machine, rate float64) {
 	// TCP is imitated a whole chunk at a time, so the queue has room for that beside packets.
 	spec := linkSpec{capacity: rate, queue: cardQueue + seconds(2*wire.ChunkSize/rate)}
 	m.ill.out, m.ill.in = &link{linkSpec: spec}, &link{linkSpec: spec}
+}
+
+// sicken replaces all that ails a machine.
+func (w *world) sicken(m *machine, ill scenario.Illness) {
+	w.cure(m)
+	w.fault("%v has %+v", m, ill)
+	m.ill.loss, m.ill.delay = ill.Loss, ill.Delay
+	m.ill.steal = weather.NewSteal(ill.Stolen, w.rand.Uint64())
+	if ill.Mbps > 0 {
+		w.slow(m, ill.Mbps*bytesPerMbit)
+	}
+	if ill.PPS > 0 { // its queue has room for chunks, as a slow card's has
+		m.ill.packets = &link{linkSpec: linkSpec{capacity: ill.PPS, queue: cardQueue + seconds(2*wire.ChunkSize/packetSize/ill.PPS)}}
+	}
+	if ill.Starved > 0 {
+		w.starve(m, ill.Starved)
+	}
 }
 
 // starve stops a machine for a share of every starvePeriod.
@@ -76,19 +98,36 @@ func (w *world) setMTU(from, to mesh.Site, size int) {
 }
 
 // throughCards queues bytes at the slow networks of two machines, and returns how long they take.
-func (w *world) throughCards(from, to *machine, size int) (wait time.Duration) {
-	for _, card := range [...]*link{from.ill.out, to.ill.in} {
-		if card != nil {
-			wait = max(wait, card.occupy(w.now, size))
-		}
+func (w *world) throughCards(from, to *machine, size int) time.Duration {
+	return max(from.ill.pass(from.ill.out, w.now, size), to.ill.pass(to.ill.in, w.now, size))
+}
+
+// pass queues bytes at one side of a machine's card and at its kernel, which both work only while it runs.
+func (ill *illness) pass(card *link, now time.Duration, size int) (wait time.Duration) {
+	if !ill.limits(card) {
+		return 0
 	}
-	return wait
+	ran := ill.steal.Ran(now)
+	if card != nil {
+		wait = card.occupy(ran, size)
+	}
+	if ill.packets != nil {
+		wait = max(wait, ill.packets.occupy(ran, max(1, (size+packetSize/2)/packetSize)))
+	}
+	return ill.steal.When(ran+wait) - now
+}
+
+// limits reports whether packets must queue at one side of a machine's card.
+func (ill *illness) limits(card *link) bool { return card != nil || ill.packets != nil }
+
+func (ill *illness) overflows(card *link, now time.Duration) bool {
+	ran := ill.steal.Ran(now)
+	return (card != nil && card.overflows(ran)) || (ill.packets != nil && ill.packets.overflows(ran))
 }
 
 // illDrops reports whether illness costs a packet between two machines its life.
 func (w *world) illDrops(from, to *machine) bool {
-	out, in := from.ill.out, to.ill.in
-	return w.chance(from.ill.loss) || w.chance(to.ill.deaf) || (out != nil && out.overflows(w.now)) || (in != nil && in.overflows(w.now))
+	return w.chance(from.ill.loss) || w.chance(to.ill.deaf) || from.ill.overflows(from.ill.out, w.now) || to.ill.overflows(to.ill.in, w.now)
 }
 
 // waitingFrame is in a port's queue, behind a slow network.

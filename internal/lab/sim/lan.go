@@ -68,7 +68,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 	}
 	p.bytes += len(f.B)
 	p.from.usage.lanOut += len(f.B)
-	if !p.pumping && p.from.ill.out == nil && p.to.ill.in == nil {
+	if !p.pumping && !p.from.ill.limits(p.from.ill.out) && !p.to.ill.limits(p.to.ill.in) {
 		p.transmit(f, 0)
 		return true
 	}

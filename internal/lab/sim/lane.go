@@ -113,6 +113,7 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 		return
 	}
 	handOver := func(after time.Duration, packets *wire.Frame) {
+		after += to.ill.steal.Wait(w.now + after) // a kernel stamps a packet only when it runs
 		due := w.now + after
 		to.after(after, func() {
 			to.wanIn += len(packets.B)

@@ -38,7 +38,7 @@ func beginAt(t *testing.T, sc *scenario.Scenario, start float64) *script {
 	s := &script{newWorld(scriptSeed(), cfg), t}
 	s.addUplinks(sc)
 	s.bootUntilReady()
-	s.followTraces(sc, func(at time.Duration) float64 { return start + at.Seconds() })
+	s.newStriker(sc).followTraces(func(at time.Duration) float64 { return start + at.Seconds() })
 	s.addWeather(sc)
 	s.wait(3 * time.Second)
 	return s

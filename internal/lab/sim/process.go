@@ -93,6 +93,9 @@ func (p *process) run(do func()) {
 		p.backlog = append(p.backlog, do)
 	case p.busy:
 		p.waiting.Push(do)
+	case p.ill.steal.Wait(p.world.now) > 0:
+		p.waiting.Push(do)
+		p.hold(p.ill.steal.Wait(p.world.now))
 	case p.speed > 0:
 		p.stepSlowly(do)
 	case stopwatch != nil && p.world.hooks.timed(p):
@@ -125,8 +128,18 @@ func (p *process) stepSlowly(do func()) {
 	if p.debt < timeSlice {
 		return
 	}
+	now := p.world.now
+	p.hold(p.ill.steal.When(p.ill.steal.Ran(now)+p.debt*time.Duration(1+p.ill.rivals)) - now)
+}
+
+// hold keeps events waiting while the processor is behind, or stolen.
+func (p *process) hold(d time.Duration) {
 	p.busy = true
-	p.world.after(p.debt*time.Duration(1+p.ill.rivals), func() {
+	p.world.after(d, func() {
+		if stolen := p.ill.steal.Wait(p.world.now); stolen > 0 {
+			p.hold(stolen)
+			return
+		}
 		p.busy, p.debt = false, 0
 		for !p.busy && p.waiting.Len() > 0 {
 			p.run(p.waiting.Pop())

@@ -19,6 +19,7 @@ import (
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -102,26 +103,34 @@ func (s *script) meter() func(what string) {
 // travels, is checked and is added.
 type bulkJob struct {
 	*script
-	hosts []*process
-	cores []*collective.Job
-	codec codec.Codec
-	dtype tensor.DType
-	kind  collective.Kind
-	root  uint8 // of a broadcast
+	members []mesh.Site
+	hosts   []*process
+	cores   []*collective.Job
+	codec   codec.Codec
+	dtype   tensor.DType
+	kind    collective.Kind
+	root    uint8 // of a broadcast
 	// backward is the time over which a step's groups become ready, one after another.
 	backward time.Duration
-	summed   time.Duration // when the last result came
+	summed   time.Duration   // when the last result came
+	held     []time.Duration // and each host's
 }
 
-func (s *script) joinBulk() *bulkJob {
-	b := &bulkJob{script: s, hosts: s.live(hostRole), kind: collective.AllReduce}
+// joinBulk starts a job at all sites but some.
+func (s *script) joinBulk(without ...mesh.Site) *bulkJob {
+	b := &bulkJob{script: s, kind: collective.AllReduce}
+	b.hosts = slices.DeleteFunc(s.live(hostRole), func(p *process) bool { return slices.Contains(without, p.site) })
+	hosts := slices.DeleteFunc(s.everyHost(), func(site []mesh.Host) bool { return slices.Contains(without, site[0].Site) })
+	for _, site := range hosts {
+		b.members = append(b.members, site[0].Site)
+	}
 	var codecErr, typeErr error
 	b.codec, codecErr = codec.Parse(*scaleCodec)
 	b.dtype, typeErr = tensor.Parse(*scaleType)
 	s.expect(codecErr == nil && typeErr == nil, "%v", errors.Join(codecErr, typeErr))
 	for _, p := range b.hosts {
 		p.run(func() {
-			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: s.everyHost(), Codec: b.codec})
+			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: hosts, Codec: b.codec})
 			s.expect(err == nil, "%v", err)
 			b.cores = append(b.cores, core)
 		})
@@ -136,7 +145,7 @@ func (s *script) joinBulk() *bulkJob {
 // last host knew it committed. Every group's buffers are a prefix of the largest's.
 func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 	sizes := scenario.Sizes(int64(size), groups, skew, int64(b.dtype.Size()))
-	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()), codec: b.codec,
+	op := &operation{name: b.rand.Uint64(), ranks: len(b.members), codec: b.codec,
 		spec: collective.Spec{Kind: b.kind, Root: b.root, Size: int(slices.Max(sizes))}}
 	if op.adds() {
 		op.spec.Type = b.dtype
@@ -147,7 +156,9 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 	}
 	largest := slices.Index(sizes, slices.Max(sizes))
 	start, steps := b.now+b.backward, make([]*collective.Step, len(b.hosts))
+	b.held = make([]time.Duration, len(b.hosts))
 	for i, p := range b.hosts {
+		rank := slices.Index(b.members, p.site)
 		p.run(func() {
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				b.cores[i].Prepare(p.now(), uint32(group))
@@ -156,14 +167,14 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				spec := op.spec
 				spec.Size = int(sizes[group])
-				result := dst[p.site][:spec.ResultSize(int(p.site), op.ranks)]
+				result := dst[rank][:spec.ResultSize(rank, op.ranks)]
 				if (b.codec.Lossy() || b.kind != collective.AllReduce) && group != largest { // groups then round or cut differently
 					result = make([]byte, len(result))
 				}
-				src := op.input(int(p.site))
+				src := op.input(rank)
 				src = src[:len(src)/max(op.spec.Size, 1)*spec.Size] // some kinds have a part for each rank
 				p.once(b.backward*time.Duration(group+1)/time.Duration(groups), func() {
-					steps[i].Submit(p.now(), uint32(group), spec, result, src, func() { b.summed = b.now })
+					steps[i].Submit(p.now(), uint32(group), spec, result, src, func() { b.summed, b.held[i] = b.now, b.now-start })
 				})
 			}
 			p.once(b.backward, func() { steps[i].Seal(p.now()) })

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,11 +26,12 @@ var (
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
 	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
 	scenarioShape = flag.Duration("shaper", 0, "give each relay a queue of its own, and deal them shares of the link this often")
+	scenarioOmits = flag.String("without", "", "sites that the job leaves out, with commas between")
 	scenarioWatch = flag.String("watch", "", "print what is true and what is believed of this link, such as 0>1")
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
-// job, or its streams if it has no job, with no faults but sick machines, through the production lanes in virtual
+// job, or its streams if it has no job, and its faults, through the production lanes in virtual
 // time: a way to compare two policies that a busy machine cannot disturb.
 func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
@@ -39,10 +41,7 @@ func TestScenario(t *testing.T) {
 	if seed, err := strconv.ParseUint(*scenarioName, 10, 64); err == nil {
 		m = fromCorpus(seed)
 	} else {
-		m.full, err = scenario.Load(*scenarioName)
-		if err != nil {
-			t.Fatal(err)
-		}
+		m.full = loadScenario(t)
 	}
 	m.startS = *scenarioStart
 	got := m.run(t)
@@ -50,6 +49,19 @@ func TestScenario(t *testing.T) {
 		t.Logf("step %d: %v", i, step)
 	}
 	t.Logf("%v: %v", m, got)
+}
+
+// loadScenario returns the one that the flags name.
+func loadScenario(t *testing.T) *scenario.Scenario {
+	sc, err := scenario.Load(*scenarioName)
+	if err == nil && *scenarioOmits != "" {
+		sc.Job.Without = append(sc.Job.Without, strings.Split(*scenarioOmits, ",")...)
+		err = sc.Validate()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sc
 }
 
 // measurement is a scenario, and the cluster to run it on.
@@ -80,12 +92,13 @@ type figures struct {
 // stepFigures are one step's. Times are in seconds.
 type stepFigures struct {
 	Start, Sync, Commit, Floor float64
-	Resent                     uint64   // chunks, so far
-	Named                      []string // the machines that are said to be sick
+	Held                       [3]float64 // when half of the hosts held their results, nine in ten, and the last
+	Resent                     uint64     // chunks, so far
+	Named                      []string   // the machines that are said to be sick
 }
 
 func (f stepFigures) String() string {
-	return fmt.Sprintf("at %.1f s, sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Sync, f.Commit, f.Floor, f.Resent, f.Named)
+	return fmt.Sprintf("at %.1f s, held at %.2f s, sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Held, f.Sync, f.Commit, f.Floor, f.Resent, f.Named)
 }
 
 func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.least }
@@ -120,13 +133,19 @@ func (m measurement) run(t *testing.T) (got figures) {
 	}
 	s.bootUntilReady()
 	clock := func(at time.Duration) float64 { return m.startS + max(at-traceZero, 0).Seconds() }
-	s.followTraces(sc, clock)
+	faults := s.newStriker(sc)
+	faults.followTraces(clock)
 	tenants := s.addWeather(sc)
 	s.printLink(*scenarioWatch)
 	if m.weak {
 		s.weaken(sc)
 	}
-	job := s.joinBulk()
+	var without []mesh.Site
+	for _, name := range sc.Job.Without {
+		site, _ := sc.SiteIndex(name)
+		without = append(without, mesh.Site(site))
+	}
+	job := s.joinBulk(without...)
 	job.backward = scenario.Seconds(sc.Job.BackwardS)
 	s.wait(2 * time.Second)
 	if len(tenants) > 0 {
@@ -149,8 +168,8 @@ func (m measurement) run(t *testing.T) (got figures) {
 			s.wait(min(gap, longestGap))
 		}
 		start := clock(s.now) + sc.Job.BackwardS
-		least := m.study.floor(m.full, start)
-		s.sicken(sc, step)
+		least := m.study.floor(m.full.Members(), start)
+		faults.schedule(step, job.backward)
 		for _, tenant := range tenants {
 			tenant.count(sc, -1, clock(s.now))
 		}
@@ -166,12 +185,12 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 		got.sync += took.Seconds() / float64(m.steps)
 		got.floor += least / float64(m.steps)
-		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named()})
+		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), least, quantiles(job.held), s.stats().Resent, s.named()})
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
 	}
-	got.least = float64(2 * int64((len(sc.Sites)-1)*m.steps) * sc.Job.Bytes)
+	got.least = float64(2 * int64((len(job.members)-1)*m.steps) * sc.Job.Bytes)
 	if sc.Job.Bytes == 0 {
 		for _, spec := range sc.Streams {
 			got.least += float64(spec.Bytes * int64(m.steps))
@@ -184,6 +203,17 @@ func (m measurement) run(t *testing.T) (got figures) {
 		got.tenants = append(got.tenants, tenant.delivered/tenant.capacity)
 	}
 	return got
+}
+
+// quantiles returns the median, the 90th percentile and the greatest, in seconds.
+func quantiles(times []time.Duration) (q [3]float64) {
+	times = slices.Sorted(slices.Values(times))
+	for i, tenths := range []int{5, 9, 10} {
+		if len(times) > 0 {
+			q[i] = times[max(tenths*len(times)/10-1, 0)].Seconds()
+		}
+	}
+	return q
 }
 
 // sendStreams sends one step's streams, and returns how long the last took.
@@ -213,7 +243,8 @@ func TestAScenarioOfStreamsAloneIsMeasured(t *testing.T) {
 }
 
 // followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.
-func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) float64) {
+func (s *striker) followTraces(clock func(time.Duration) float64) {
+	sc := s.sc
 	var links []*link
 	for _, spec := range sc.Links {
 		from, to := ends(sc, spec.From, spec.To)
@@ -227,7 +258,8 @@ func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) f
 	swing = func() {
 		for i, l := range links {
 			if l.foresee(s.now) != l.capacity {
-				l.linkSpec = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
+				l.usual = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
+				s.impair(l)
 			}
 		}
 		s.after(10*time.Millisecond, swing)
@@ -273,36 +305,6 @@ func (s *script) printLink(which string) {
 	}
 	look()
 }
-
-// sicken schedules a step's faults.
-func (s *script) sicken(sc *scenario.Scenario, step int) {
-	for _, f := range sc.Faults {
-		if f.Step != step {
-			continue
-		}
-		target, err := scenario.ParseTarget(f.Targets[0])
-		s.expect(err == nil, "%v", err)
-		site := slices.IndexFunc(sc.Sites, func(site scenario.Site) bool { return site.Name == target.Site })
-		machines := s.relayAt[site]
-		if target.Kind == scenario.KindHost {
-			machines = s.hostAt[site]
-		}
-		m := machines[target.N%len(machines)]
-		begin := map[string]func(){
-			scenario.Loss:   func() { s.loseAt(m, f.Pct/100) },
-			scenario.Delay:  func() { s.delayAt(m, scenario.Milliseconds(f.Ms)) },
-			scenario.Slow:   func() { s.slow(m, f.Mbps*bytesPerMbit) },
-			scenario.Starve: func() { s.starve(m, f.Pct/100) },
-		}[f.Do]
-		s.expect(begin != nil, "the fault %q is not imitated here", f.Do)
-		s.after(scenario.Seconds(f.AfterS), begin)
-		if f.ForS > 0 {
-			s.after(scenario.Seconds(f.AfterS+f.ForS), func() { s.cure(m) })
-		}
-	}
-}
-
-const bytesPerMbit = 1e6 / 8
 
 func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	i, ok := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name)

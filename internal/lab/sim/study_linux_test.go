@@ -88,13 +88,10 @@ func readFindings(t *testing.T, path string) (f findings) {
 }
 
 func runStudy(t *testing.T, before findings) findings {
-	sc, err := scenario.Load(*scenarioName)
-	if err != nil {
-		t.Fatal(err)
-	}
+	sc := loadScenario(t)
 	const usualOverFloor = 1.4
 	s := &study{gap: cmp.Or(*studyGap, scenario.Seconds(sc.Job.ComputeS)), floors: map[float64]float64{}}
-	s.allowed = scenario.Seconds(sc.Job.BackwardS + usualOverFloor*s.floor(sc, 0)).Round(100 * time.Millisecond)
+	s.allowed = scenario.Seconds(sc.Job.BackwardS + usualOverFloor*s.floor(sc.Members(), 0)).Round(100 * time.Millisecond)
 	got := findings{Worlds: make([]worldFindings, *studyWorlds), Setup: fmt.Sprintf("%s at 1/%g, %g of its bytes as %s %s, %d relays, %d hosts, lanes of %g Mbit/s, gaps of %v",
 		sc.Name, *scenarioScale, *scenarioShare, *scaleCodec, *scaleType, *scaleRelays, *scaleHosts, *scaleLane, s.gap)}
 	for _, step := range before.steps() {
@@ -134,15 +131,20 @@ func (f findings) print() {
 	fmt.Println(f.Setup)
 	var syncs [][]float64
 	var floors, commits, tenants []float64
+	var held [3]float64
 	for i, w := range f.Worlds {
 		syncs, tenants = append(syncs, nil), append(tenants, w.Tenants...)
 		for _, step := range w.Steps {
 			syncs[i], floors, commits = append(syncs[i], step.Sync), append(floors, step.Floor), append(commits, step.Commit)
+			for k, at := range step.Held {
+				held[k] += at / float64(len(f.Worlds)*len(w.Steps))
+			}
 		}
 		fmt.Printf("from %5.1f s: %.2f\n", w.Steps[0].Start, syncs[i])
 	}
 	all := slices.Concat(syncs...)
 	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.2f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(floors))
+	fmt.Printf("results are held by half of the hosts at %.2f s, by nine in ten at %.2f, and by the last at %.2f\n", held[0], held[1], held[2])
 	purposes, total := "", 0.0
 	for p := range f.Worlds[0].Bytes {
 		var bytes float64

@@ -34,7 +34,7 @@ func TestElasticScenario(t *testing.T) {
 	s.addUplinks(sc)
 	s.bootUntilReady()
 	zero := s.now + 2*time.Second
-	s.followTraces(sc, func(at time.Duration) float64 { return *scenarioStart + max(at-zero, 0).Seconds() })
+	s.newStriker(sc).followTraces(func(at time.Duration) float64 { return *scenarioStart + max(at-zero, 0).Seconds() })
 	p := s.pace(sc, zero)
 	var syncs []float64
 	for n := range min(*scaleSteps, sc.Job.Steps) {

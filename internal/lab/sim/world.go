@@ -10,7 +10,7 @@
 //	lan.go, pairing.go     connections within a site, and between partners
 //	lane.go, coarse.go     lanes, packet by packet or frame by frame
 //	node.go, fault.go      the three roles, and what can be done to them
-//	illness.go             machines that are alive, but lossy, late, slow or starved
+//	illness.go             machines that are alive, but lossy, late, slow, starved or short of time
 //
 // The applications check the promises from the outside, as they go:
 //

@@ -85,7 +85,7 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 // drainedAt returns when the link will have sent all that is queued.
 func (q *queue) drainedAt() time.Duration { return q.zero + time.Duration(q.finishS*1e9) }
 
-// sharedQueue is a queue of steady capacity that several shapers feed.
+// sharedQueue is a queue of steady capacity that several shapers feed. A nil one passes everything at once.
 type sharedQueue struct {
 	mu    sync.Mutex // a leaf
 	queue *queue
@@ -96,6 +96,9 @@ func newSharedQueue(mbps float64) *sharedQueue {
 }
 
 func (q *sharedQueue) admit(at time.Duration, bytes int) (time.Duration, verdict) {
+	if q == nil {
+		return at, accepted
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.queue.admit(at, 0, bytes)

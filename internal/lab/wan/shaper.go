@@ -4,7 +4,7 @@ package wan
 //
 //	leave:  the sender's own network, if it is ill
 //	cross:  its site's uplink -> link's queue -> loss and faults -> jitter and delay
-//	narrow: the receiving site's downlink, then the receiver's own network if it is slow
+//	narrow: the receiving site's downlink, then the receiver's own network if it is ill
 //
 // Neighbouring segments that share a fate stay together as one flight, so that
 // offloaded bursts reach the receiver as bursts.
@@ -163,12 +163,12 @@ func (s *shaper) impair(c *conditions, run *gatherer, segment int, due time.Dura
 func (s *shaper) happens(chance float64) bool { return chance > 0 && s.random.Float64() < chance }
 
 // narrow passes a flight through a queue to its next stage, and returns the bytes that did not fit.
-func (s *shaper) narrow(f flight, q *sharedQueue, next stage) (overflow uint64) {
+func (s *shaper) narrow(f flight, admit func(time.Duration, int) (time.Duration, verdict), next stage) (overflow uint64) {
 	f.stage = next
 	run := s.gather(f)
 	for i := f.first; i < f.end; i++ {
 		size := f.packet.wireLen(i)
-		due, fate := q.admit(f.due, size)
+		due, fate := admit(f.due, size)
 		if fate == accepted {
 			run.add(i, due)
 		} else {
@@ -199,10 +199,10 @@ func (s *shaper) deliver(now time.Duration, write func(to *Node, head, payload [
 	case f.stage == atSiteEdge:
 		s.route(f)
 	case f.stage == atDownlink:
-		overflow := s.narrow(f, f.to.site.downlink, atMachine)
+		overflow := s.narrow(f, f.to.site.downlink.admit, atMachine)
 		s.site.out[f.to.site.index].countsOf(f.from).overflow.Add(overflow)
-	case f.stage == atMachine && ill != nil && ill.in != nil:
-		s.narrow(f, ill.in, arrived)
+	case f.stage == atMachine && ill != nil:
+		s.narrow(f, ill.admit, arrived)
 	case !f.to.isolated.Load():
 		s.lateness.record(now - f.due)
 		write(f.to, f.packet.head(&s.scratch, f.first, f.end), f.packet.payload(f.first, f.end))

@@ -92,6 +92,7 @@ func TestAnIllMachineHarmsOnlyWhatItsFaultSays(t *testing.T) {
 	loss := scenario.Fault{Do: scenario.Loss, Pct: 25}
 	delay := scenario.Fault{Do: scenario.Delay, Ms: 300}
 	slow := scenario.Fault{Do: scenario.Slow, Mbps: 6} // half of what is sent
+	packets := scenario.Fault{Do: scenario.Packets, PPS: 500}
 	for _, c := range []struct {
 		fault   scenario.Fault
 		sender  bool // or else the receiver is ill
@@ -101,6 +102,7 @@ func TestAnIllMachineHarmsOnlyWhatItsFaultSays(t *testing.T) {
 		{loss, true, 0.75, 0}, {loss, false, 1, 0},
 		{delay, true, 1, 300}, {delay, false, 1, 0},
 		{slow, true, 0.5, 50}, {slow, false, 0.5, 50},
+		{packets, true, 0.5, 50}, {packets, false, 0.5, 50},
 	} {
 		for _, site := range []string{"a", "b"} {
 			r := newRig(t, pair(1e6, 0, 0), Options{})
@@ -125,6 +127,37 @@ func TestAnIllMachineHarmsOnlyWhatItsFaultSays(t *testing.T) {
 				t.Errorf("%+v, undone: %d segments arrived", c, healed)
 			}
 		}
+	}
+}
+
+func TestAStolenMachinesNetworkWorksOnlyInItsSlices(t *testing.T) {
+	const count = 8000
+	for _, sender := range []bool{true, false} {
+		r := newRig(t, pair(1e6, 0, 0), Options{})
+		victim := map[bool]*Node{true: r.from, false: r.to}[sender]
+		for _, f := range []scenario.Fault{{Do: scenario.Steal, Pct: 75}, {Do: scenario.Packets, PPS: 2000}} {
+			if _, err := victim.Impair(f); err != nil {
+				t.Fatal(err)
+			}
+		}
+		got, steal := r.sendEachMillisecond(count), victim.illness.Load().steal
+		if share := float64(len(got)) / count; math.Abs(share-0.5) > 0.025 {
+			t.Errorf("sender %v: %.2f arrived, where a quarter of twice the rate was left", sender, share)
+		}
+		for _, a := range got {
+			if steal.Wait(a.at) > 0 && steal.Wait(a.at-time.Microsecond) > 0 {
+				t.Fatalf("sender %v: a segment passed at %v, while the machine was stopped", sender, a.at)
+			}
+		}
+	}
+}
+
+func TestALimitOnPacketsCountsBothWaysTogether(t *testing.T) {
+	ill := illnessOf([]*scenario.Fault{{Do: scenario.Packets, PPS: 1000}}, 0)
+	sent, _ := ill.pass(ill.out, 0, linkMTU)
+	received, _ := ill.admit(0, 40)
+	if sent.Round(time.Microsecond) != time.Millisecond || received.Round(time.Microsecond) != 2*time.Millisecond {
+		t.Errorf("a full packet left at %v, and a small one came in at %v", sent, received)
 	}
 }
 

@@ -1,7 +1,7 @@
-// Package weather is a link's jitter and its bursts of loss, as the scenario
+// Package weather is a link's jitter and bursts of loss, and a machine's stolen time, as the scenario
 // format defines them. The emulator and the tests in virtual time both use it.
 //
-// The times given to a value must not go back. Nothing here is safe for concurrent use.
+// The times given to a Jitter or to Bursts must not go back. Neither is safe for concurrent use.
 package weather
 
 import (

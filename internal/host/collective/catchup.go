@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -62,10 +62,10 @@ func (f *inflow) take(now time.Time, size int) {
 	}
 }
 
-// tooSlowFor reports whether so many more bytes would take over commit.LongReplay.
+// tooSlowFor reports whether so many more bytes would take over elastic.LongReplay.
 func (f *inflow) tooSlowFor(now time.Time, bytes int) bool {
 	timed := now.Sub(f.since)
-	return !f.since.IsZero() && timed >= inflowTime && float64(bytes)*timed.Seconds() > float64(f.taken+f.waiting)*commit.LongReplay.Seconds()
+	return !f.since.IsZero() && timed >= inflowTime && float64(bytes)*timed.Seconds() > float64(f.taken+f.waiting)*elastic.LongReplay.Seconds()
 }
 
 // batch is one blob for each of the host's groups.
@@ -204,7 +204,7 @@ func (c *catchUp) prefersNewerState(now time.Time) bool {
 	e := c.elastic
 	lacking := int(e.ledger.Commits()-e.applied)*c.sizes.result - c.inflow.waiting
 	// This host may always have its next result, while another of the site waits for the link.
-	waits := c.awaitsResults() || (c.betweenReplays() && float64(lacking) > c.intake(commit.LongReplay))
+	waits := c.awaitsResults() || (c.betweenReplays() && float64(lacking) > c.intake(elastic.LongReplay))
 	return waits && c.due == nil && lacking > 2*c.sizes.state && c.inflow.tooSlowFor(now, lacking)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -166,7 +167,7 @@ func (j *Job) wills(now time.Time) []mesh.Will {
 	}
 	plain := j.joined && j.cfg.Hosts[j.rank][0] != self
 	if j.Owes() || (plain && slices.ContainsFunc(j.cfg.Hosts, func(site []mesh.Host) bool { return away(site[0]) })) {
-		return j.ledger.(*commit.Member).Wills()
+		return j.ledger.(*fixed.Member).Wills()
 	}
 	return nil
 }

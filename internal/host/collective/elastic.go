@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
+	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -12,7 +14,7 @@ import (
 // trees are always those of the present members; this keeps them so.
 type Elastic struct {
 	job    *Job
-	ledger *commit.Elastic
+	ledger *elastic.Member
 	seen   membership
 	usable bool // this host is a member, and its cluster file names all the others
 
@@ -41,19 +43,20 @@ type membership struct {
 	member     bool
 	known      bool
 	exclusions int
-	lapse      commit.Lapse
+	lapse      elastic.Lapse
 }
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
-	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, Founding: j.cfg.Founding,
+	cfg.OtherKind = fixed.Glance
+	settings := elastic.Config{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, Founding: j.cfg.Founding,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Groups: j.cfg.Groups,
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {
 		if old.id == j.id && old.elastic != nil && old.elastic.ledger.Knows() {
-			elastic.Previous.Founding, elastic.Previous.Next = old.elastic.Founding(), old.ledger.Next()
+			settings.Previous.Founding, settings.Previous.Next = old.elastic.Founding(), old.ledger.Next()
 		}
 	}
-	ledger := commit.NewElastic(elastic, now)
+	ledger := elastic.New(settings, now)
 	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
 }
 
@@ -233,10 +236,10 @@ func (e *Elastic) reseat(now time.Time) {
 }
 
 // Seats returns the members', as far as this host knows.
-func (e *Elastic) Seats() []commit.Seat { return e.ledger.Seats() }
+func (e *Elastic) Seats() []elastic.Seat { return e.ledger.Seats() }
 
 func (e *Elastic) knowsMembers() bool {
-	return !slices.ContainsFunc(e.ledger.Seats(), func(s commit.Seat) bool { return !e.job.engine.knows(s.Hosts...) })
+	return !slices.ContainsFunc(e.ledger.Seats(), func(s elastic.Seat) bool { return !e.job.engine.knows(s.Hosts...) })
 }
 
 func (e *Elastic) takeSeats(now time.Time) {

@@ -32,7 +32,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
-	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -203,7 +203,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 
 // disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
 func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
-	answer := commit.Disown(msg, c.transport.Protocol(to))
+	answer := elastic.Disown(msg, c.transport.Protocol(to))
 	if answer != nil {
 		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 	}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
+	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
@@ -42,10 +44,10 @@ type JobConfig struct {
 	SliceSize     int           // a multiple of 64, at most DefaultSliceSize; 0 for that
 	Groups        int           // if not zero, how many the job has
 	Layout        string        // only compared
-	ExcludeLate   bool          // of an elastic job: see commit.ElasticConfig
+	ExcludeLate   bool          // of an elastic job: see elastic.Config
 	Grace         time.Duration // likewise
 	MinSites      int           // if not zero, the job is elastic, and Hosts and Weights are only how it begins
-	Founding      uint64        // of an elastic job: see commit.ElasticConfig
+	Founding      uint64        // of an elastic job: see elastic.Config
 	Firsts        []mesh.Host   // of an elastic job: each site's first host before any spare stood in; nil if none has
 	Replaces      []mesh.Host   // of an elastic job: the dead hosts that spares in Hosts stand in for
 }
@@ -99,7 +101,7 @@ type Job struct {
 	unread   naming.Unread
 }
 
-// protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.
+// protocol is this host in the commit protocol: a fixed.Member or a elastic.Member.
 type protocol interface {
 	Ledger
 	View() (id uint64, ok bool)
@@ -168,7 +170,8 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
 	} else {
-		j.ledger = commit.New(ledger, now)
+		ledger.OtherKind = elastic.Glance
+		j.ledger = fixed.New(ledger, now)
 	}
 	e.jobs = append(e.jobs, j)
 	e.transport.Access.ReportSoon() // so that the controller plans for these sites before the first step
@@ -199,7 +202,7 @@ func (j *Job) ask(to mesh.Site, q panel.Question) {
 func (j *Job) postState(now time.Time, to mesh.Host, typ transport.Type, head, body []byte) {
 	patience := j.cfg.Patience
 	if j.cfg.MinSites > 0 {
-		patience = cmp.Or(patience, commit.DefaultElasticPatience)
+		patience = cmp.Or(patience, elastic.DefaultPatience)
 	}
 	j.engine.transport.PostState(now, to, typ, head, body, patience/3)
 }
@@ -221,9 +224,9 @@ func (j *Job) settings() uint64 {
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
-	patience := commit.DefaultPatience
+	patience := fixed.DefaultPatience
 	if cfg.MinSites > 0 {
-		patience = commit.DefaultElasticPatience
+		patience = elastic.DefaultPatience
 	}
 	alike += fmt.Sprint(cfg.ExcludeLate, cmp.Or(cfg.Patience, patience))
 	if cfg.Grace != 0 {
@@ -297,8 +300,8 @@ func (j *Job) Joined() bool { return j.joined }
 
 // Counted reports whether other hosts of a fixed job may be counting on this one, though it has not Joined.
 func (j *Job) Counted() bool {
-	member, fixed := j.ledger.(*commit.Member)
-	return fixed && member.Offered()
+	member, ok := j.ledger.(*fixed.Member)
+	return ok && member.Offered()
 }
 
 // Bereaved reports whether the relays of some host of the job can be heard, and have seen it end.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -259,7 +260,7 @@ func (s *Step) advance(now time.Time) {
 		s.job.ledger.Vote(now, s.number, s.digest, s.labels)
 	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
 		e.ledger.Await(now, s.number)
-	} else if member, fixed := s.job.ledger.(*commit.Member); fixed && !s.voted {
+	} else if member, ok := s.job.ledger.(*fixed.Member); ok && !s.voted {
 		member.Await(now, s.number, s.sealed || (s.blocker != nil && !s.blocker.complete))
 	}
 }

@@ -6,34 +6,49 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// clash follows a neighbour that has the other kind of job under this one's name, elastic or fixed, or just another job.
-type clash struct {
+// Glimpse is all that one kind of job reads in a message of the other kind.
+type Glimpse struct {
+	ToNeighbour bool   // it is neither a question nor an answer to a stranger
+	Begun       bool   // its sender's job has
+	Answer      []byte // that of a host with no such job, if the message calls for one
+}
+
+// Glimpse reports whether a message is a sound one of the other kind of job, and what it shows.
+func (c *Config) Glimpse(from mesh.Host, msg []byte) (Glimpse, bool) {
+	if c.OtherKind == nil {
+		return Glimpse{}, false
+	}
+	return c.OtherKind(msg, c.ProtocolWith(from))
+}
+
+// Clash follows a neighbour that has the other kind of job under this one's name, elastic or fixed, or just another job.
+type Clash struct {
 	first, last time.Time // when it was heard to be joining too
 	runner      Fault     // one whose job has begun, and may be an earlier one that it has yet to close
 	running     time.Time
 }
 
-// suspect returns why a host that has not joined is waiting, if it is for that.
-func (c *clash) suspect(now time.Time) (f Fault, ok bool) {
-	return c.runner, now.Sub(c.running) < quietAfter
+// Suspect returns why a host that has not joined is waiting, if it is for that.
+func (c *Clash) Suspect(now time.Time) (f Fault, ok bool) {
+	return c.runner, now.Sub(c.running) < QuietAfter
 }
 
-func (c *clash) noteRunner(now time.Time, h mesh.Host, what string) {
-	c.runner, c.running = hostFault(h, Mismatch, what), now
+func (c *Clash) NoteRunner(now time.Time, h mesh.Host, what string) {
+	c.runner, c.running = HostFault(h, Mismatch, what), now
 }
 
-func (c *clash) note(now time.Time, from mesh.Host, begun bool) {
+func (c *Clash) Note(now time.Time, from mesh.Host, begun bool) {
 	if begun {
-		c.noteRunner(now, from, "runs a job of this name that differs in having MinSites or not")
+		c.NoteRunner(now, from, "runs a job of this name that differs in having MinSites or not")
 		return
 	}
-	if now.Sub(c.last) >= quietAfter && c.last.Sub(c.first) < handover {
+	if now.Sub(c.last) >= QuietAfter && c.last.Sub(c.first) < Handover {
 		c.first = now
 	}
 	c.last = now
 }
 
-// certain reports whether that has outlasted a Join that is being given up, and for so long that the neighbour is certain too.
-func (c *clash) certain(now time.Time) bool {
-	return c.last.Sub(c.first) >= handover && now.Sub(c.first) >= handover+quietAfter
+// Certain reports whether that has outlasted a Join that is being given up, and for so long that the neighbour is certain too.
+func (c *Clash) Certain(now time.Time) bool {
+	return c.last.Sub(c.first) >= Handover && now.Sub(c.first) >= Handover+QuietAfter
 }

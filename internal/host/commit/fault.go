@@ -92,10 +92,10 @@ func Causes() (all []Cause) {
 // OfCallers reports whether a caller may give it. The others are the job's own findings.
 func (c Cause) OfCallers() bool { return c >= Left && c <= Mislabelled }
 
-func (c Cause) valid() bool { return c >= Restarted && c <= lastCause }
+func (c Cause) Known() bool { return c >= Restarted && c <= lastCause }
 
 func (c Cause) String() string {
-	if !c.valid() {
+	if !c.Known() {
 		return fmt.Sprintf("cause(%d)", uint8(c))
 	}
 	return causeNames[c]
@@ -110,25 +110,33 @@ func (f Fault) String() string {
 }
 
 // Valid implements wire.Limited.
-func (f Fault) Valid() bool { return f == Fault{} || (f.Cause.valid() && len(f.Detail) <= MaxDetail) }
+func (f Fault) Valid() bool { return f == Fault{} || (f.Cause.Known() && len(f.Detail) <= MaxDetail) }
 
-func (f Fault) exists() bool { return f.Cause != 0 }
+func (f Fault) Exists() bool { return f.Cause != 0 }
 
-// or returns the fault to report of the two, and f on a tie.
-func (f Fault) or(g Fault) Fault {
-	if !f.exists() || (g.exists() && g.Cause < f.Cause) {
+// Or returns the fault to report of the two, and f on a tie.
+func (f Fault) Or(g Fault) Fault {
+	if !f.Exists() || (g.Exists() && g.Cause < f.Cause) {
 		return g
 	}
 	return f
 }
 
-func hostFault(h mesh.Host, cause Cause, what string) Fault {
+func HostFault(h mesh.Host, cause Cause, what string) Fault {
 	return Fault{h.Site, cause, fmt.Sprintf("host %d %s", h.ID, what)}
 }
 
-func clip(detail string) string {
+func Clip(detail string) string {
 	if len(detail) <= MaxDetail {
 		return detail
 	}
 	return strings.ToValidUTF8(detail[:MaxDetail], "")
 }
+
+// ErrEnded takes the place of ErrLost once a member has aborted a step as Ended. The ledger keeps that
+// until the next commit, so it is in the job's last record, for any site that comes back too late.
+var ErrEnded error = &caseOf{ErrLost, "the members have finished the job, and left"}
+
+func (f Fault) Finishes() bool { return f.Cause == Ended }
+
+func (f Fault) Fits(sites mesh.SiteSet) bool { return !f.Exists() || sites.Has(f.Site) }

@@ -7,9 +7,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// maxRuns bounds the faults a ledger carries. Of more distinct faults than this
+// MaxRuns bounds the faults a ledger carries. Of more distinct faults than this
 // in a row, the middle ones are blurred into one.
-const maxRuns = 6
+const MaxRuns = 6
 
 // farBehind is the detail of a fault that has been forgotten. Only a host that
 // missed all those steps, and can ask nobody (reasons.go), is ever told it. Its own site is named.
@@ -25,167 +25,171 @@ func blurred(f, g Fault) Fault {
 
 func (f Fault) forgotten() bool { return f.Cause == Forgotten }
 
-// era is more steps than any majority could abort while a host is not listening.
-const era = 1_000_000_000
+// Era is more steps than any majority could abort while a host is not listening.
+const Era = 1_000_000_000
 
-func nextEra(step uint64) uint64 { return (step/era + 1) * era }
+func NextEra(step uint64) uint64 { return (step/Era + 1) * Era }
 
 // Jumps reports whether some numbers between two steps have been passed over.
-func Jumps(from, to uint64) bool { return to >= nextEra(from) }
+func Jumps(from, to uint64) bool { return to >= NextEra(from) }
 
-// ledger sums up the decided steps. Ledgers share their runs, which are
+// Ledger sums up the decided steps. Ledgers share their runs, which are
 // therefore never modified.
-type ledger struct {
-	next     uint64 // the first undecided step
-	commits  uint64
-	since    uint64 // the step after the last commit; all from here to next aborted
-	closedAt uint64 // the step after the last final abort
-	runs     []run  // why they aborted
+type Ledger struct {
+	Next     uint64 // the first undecided step
+	Commits  uint64
+	Since    uint64     // the step after the last commit; all from here to next aborted
+	ClosedAt uint64     // the step after the last final abort
+	Runs     []FaultRun // why they aborted
 }
 
-// run gives the fault of the steps from one number up to the next run's.
-type run struct {
-	from  uint64
-	fault Fault
+// FaultRun gives the fault of the steps from one number up to the next run's.
+type FaultRun struct {
+	From  uint64
+	Fault Fault
 }
 
-func (l ledger) committed() ledger {
-	return ledger{next: l.next + 1, commits: l.commits + 1, since: l.next + 1, closedAt: l.closedAt}
+func (l Ledger) Committed() Ledger {
+	return Ledger{Next: l.Next + 1, Commits: l.Commits + 1, Since: l.Next + 1, ClosedAt: l.ClosedAt}
 }
 
-// decided returns the ledger after a fixed job's decree on a step. No fault means a commit, and a restart is final.
-func (l ledger) decided(f Fault) ledger {
-	if f.exists() {
-		return l.aborted(f, f.Cause == Restarted)
+// Decided returns the ledger after a fixed job's decree on a step. No fault means a commit, and a restart is final.
+func (l Ledger) Decided(f Fault) Ledger {
+	if f.Exists() {
+		return l.Aborted(f, f.Cause == Restarted)
 	}
-	return l.committed()
+	return l.Committed()
 }
 
-func (l ledger) lastCommit() (step uint64, ok bool) { return max(l.since, 1) - 1, l.commits > 0 }
+func (l Ledger) LastCommit() (step uint64, ok bool) { return max(l.Since, 1) - 1, l.Commits > 0 }
 
-// aborted returns the ledger after one more abort. A final one ends the view.
-func (l ledger) aborted(f Fault, final bool) ledger {
-	if n := len(l.runs); n == 0 || l.runs[n-1].fault != f {
-		l.runs = append(slices.Clone(l.runs), run{l.next, f})
-		if n == maxRuns {
-			l.runs[1].fault = blurred(l.runs[1].fault, l.runs[2].fault)
-			l.runs = slices.Delete(l.runs, 2, 3)
+// Aborted returns the ledger after one more abort. A final one ends the view.
+func (l Ledger) Aborted(f Fault, final bool) Ledger {
+	if n := len(l.Runs); n == 0 || l.Runs[n-1].Fault != f {
+		l.Runs = append(slices.Clone(l.Runs), FaultRun{l.Next, f})
+		if n == MaxRuns {
+			l.Runs[1].Fault = blurred(l.Runs[1].Fault, l.Runs[2].Fault)
+			l.Runs = slices.Delete(l.Runs, 2, 3)
 		}
 	}
-	l.next++
+	l.Next++
 	if final {
-		l.closedAt = l.next
+		l.ClosedAt = l.Next
 	}
 	return l
 }
 
-// abandoned returns the ledger after a final abort that no quorum took part in.
+// Abandoned returns the ledger after a final abort that no quorum took part in.
 // One may have aborted any number of later steps, and then forgotten them, so
 // the job goes on from the next era, whose numbers nobody can have used.
-func (l ledger) abandoned(f Fault) ledger { return l.skippedTo(nextEra(l.next), f) }
+func (l Ledger) Abandoned(f Fault) Ledger { return l.SkippedTo(NextEra(l.Next), f) }
 
-// skippedTo returns the ledger with every step before next aborted, and its view ended.
-func (l ledger) skippedTo(next uint64, f Fault) ledger {
-	l = l.aborted(f, true)
-	l.next, l.closedAt = next, next
+// SkippedTo returns the ledger with every step before next aborted, and its view ended.
+func (l Ledger) SkippedTo(next uint64, f Fault) Ledger {
+	l = l.Aborted(f, true)
+	l.Next, l.ClosedAt = next, next
 	return l
 }
 
-// pastSkip returns the start of the next era if l shows that a skip passed over
+// PastSkip returns the start of the next era if l shows that a skip passed over
 // the step, and otherwise the step.
-func (l ledger) pastSkip(step uint64) uint64 {
-	start := nextEra(step)
-	if l.next < start || l.since > step ||
-		slices.ContainsFunc(l.runs, func(r run) bool { return step <= r.from && r.from < start }) {
+func (l Ledger) PastSkip(step uint64) uint64 {
+	start := NextEra(step)
+	if l.Next < start || l.Since > step ||
+		slices.ContainsFunc(l.Runs, func(r FaultRun) bool { return step <= r.From && r.From < start }) {
 		return step
 	}
 	return start
 }
 
-func (l ledger) merged(other ledger) ledger {
-	closedAt := max(l.closedAt, other.closedAt)
-	if other.next > l.next {
+func (l Ledger) Merged(other Ledger) Ledger {
+	closedAt := max(l.ClosedAt, other.ClosedAt)
+	if other.Next > l.Next {
 		l = other
 	}
-	l.closedAt = closedAt
+	l.ClosedAt = closedAt
 	return l
 }
 
-// lastFault returns why the last step aborted, or else blames the given site.
-func (l ledger) lastFault(site mesh.Site) Fault {
-	if len(l.runs) == 0 {
+// LastFault returns why the last step aborted, or else blames the given site.
+func (l Ledger) LastFault(site mesh.Site) Fault {
+	if len(l.Runs) == 0 {
 		return Fault{Site: site, Cause: Restarted}
 	}
-	return l.runs[len(l.runs)-1].fault
+	return l.Runs[len(l.Runs)-1].Fault
 }
 
 // Valid implements wire.Limited.
-func (l ledger) Valid() bool {
-	if l.next > maxCounter || len(l.runs) > maxRuns || l.since > l.next || l.commits > l.since || l.closedAt > l.next {
+func (l Ledger) Valid() bool {
+	if l.Next > MaxCounter || len(l.Runs) > MaxRuns || l.Since > l.Next || l.Commits > l.Since || l.ClosedAt > l.Next {
 		return false
 	}
-	if len(l.runs) == 0 {
-		return l.since == l.next
+	if len(l.Runs) == 0 {
+		return l.Since == l.Next
 	}
-	for i, r := range l.runs {
-		if !r.fault.exists() || r.from >= l.next || (i > 0 && r.from <= l.runs[i-1].from) {
+	for i, r := range l.Runs {
+		if !r.Fault.Exists() || r.From >= l.Next || (i > 0 && r.From <= l.Runs[i-1].From) {
 			return false
 		}
 	}
-	return l.runs[0].from == l.since
+	return l.Runs[0].From == l.Since
 }
 
 // history holds the outcomes that one member has seen, as runs in which no
 // fault means committed. It grows only when an outcome differs from the last.
-type history []run
+type history []FaultRun
 
 // extend records what l says of the steps from the given one on.
-func (h *history) extend(from uint64, l ledger) {
-	if from < l.since {
-		h.add(run{from: from})
+func (h *history) extend(from uint64, l Ledger) {
+	if from < l.Since {
+		h.Add(FaultRun{From: from})
 	}
-	for i, r := range l.runs {
-		end := l.next
-		if i+1 < len(l.runs) {
-			end = l.runs[i+1].from
+	for i, r := range l.Runs {
+		end := l.Next
+		if i+1 < len(l.Runs) {
+			end = l.Runs[i+1].From
 		}
 		if end > from {
-			h.add(run{max(r.from, from), r.fault})
+			h.Add(FaultRun{max(r.From, from), r.Fault})
 		}
 	}
 }
 
-// add replaces what a will, or its correction, has said of the steps from there on.
-func (h *history) add(r run) {
-	*h = (*h)[:sort.Search(len(*h), func(i int) bool { return (*h)[i].from >= r.from })]
-	if n := len(*h); n == 0 || (*h)[n-1].fault != r.fault {
+// Add replaces what a will, or its correction, has said of the steps from there on.
+func (h *history) Add(r FaultRun) {
+	*h = (*h)[:sort.Search(len(*h), func(i int) bool { return (*h)[i].From >= r.From })]
+	if n := len(*h); n == 0 || (*h)[n-1].Fault != r.Fault {
 		*h = append(*h, r)
 	}
 }
 
 // index returns that of the run that holds a step, or -1.
 func (h history) index(step uint64) int {
-	return sort.Search(len(h), func(i int) bool { return h[i].from > step }) - 1
+	return sort.Search(len(h), func(i int) bool { return h[i].From > step }) - 1
 }
 
-// runStart returns the first step of the run that holds a step.
-func (h history) runStart(step uint64) uint64 {
+// RunStart returns the first step of the run that holds a step.
+func (h history) RunStart(step uint64) uint64 {
 	i := h.index(step)
 	if i < 0 {
 		return 0
 	}
-	return h[i].from
+	return h[i].From
 }
 
-// outcome looks up a step, if it comes before the first that is undecided. A reason that has been forgotten names self.
-func (h history) outcome(step, undecided uint64, self mesh.Site) (Outcome, bool) {
+// Outcome looks up a step, if it comes before the first that is undecided. A reason that has been forgotten names self.
+func (h history) Outcome(step, undecided uint64, self mesh.Site) (Outcome, bool) {
 	i := h.index(step)
 	if i < 0 || step >= undecided {
 		return Outcome{}, false
 	}
-	f := h[i].fault
+	f := h[i].Fault
 	if f.forgotten() {
 		f.Site = self
 	}
-	return Outcome{Committed: !f.exists(), Fault: f}, true
+	return Outcome{Committed: !f.Exists(), Fault: f}, true
+}
+
+func (l Ledger) Finished() bool {
+	return slices.ContainsFunc(l.Runs, func(r FaultRun) bool { return r.Fault.Finishes() })
 }

@@ -35,7 +35,7 @@ type notes struct {
 }
 
 // farRepeat is for questions to other sites' voters, and is over most round trips.
-const farRepeat = idleRepeat / 2
+const farRepeat = IdleRepeat / 2
 
 // repeater times a question that may be lost.
 type repeater struct{ due time.Time }
@@ -96,104 +96,107 @@ func (n *notes) has(v panel.Voter, count uint64) bool {
 	return seen && (note.View == 0 || (note.View == n.view && note.Count >= count))
 }
 
-// marked returns a draft that says whether all its delegates leave notes. One of the last release does not.
-func (c *Config) marked(draft panel.View) panel.View {
+// Marked returns a draft that says whether all its delegates leave notes. One of the last release does not.
+func (c *Config) Marked(draft panel.View) panel.View {
 	const withNotes wire.Protocol = 3
 	draft.Noted = !slices.ContainsFunc(draft.Seats, func(s panel.Seat) bool {
-		return s.Delegate.Host != c.Self && c.protocolWith(s.Delegate.Host) < withNotes
+		return s.Delegate.Host != c.Self && c.ProtocolWith(s.Delegate.Host) < withNotes
 	})
 	return draft
 }
 
-// noteCommit reports whether this delegate may act on the commit that makes so many, given the sites that have accepted.
+// NoteCommit reports whether this delegate may act on the commit that makes so many, given the sites that have accepted.
 // A reader may know of only one of the two panels of a move.
-func (v *views) noteCommit(now time.Time, commits uint64, accepted mesh.SiteSet) bool {
+func (v *Views) NoteCommit(now time.Time, commits uint64, accepted mesh.SiteSet) bool {
 	n, own := &v.notes, mesh.SetOf(v.site)
-	needed := min(len(v.present.Seats), 2)
+	needed := min(len(v.Present.Seats), 2)
 	lacking, few := false, false
-	for _, p := range v.present.Panels {
+	for _, p := range v.Present.Panels {
 		noted := slices.DeleteFunc(votersAt(own|accepted, p), func(voter panel.Voter) bool { return !n.has(voter, commits) })
 		lacking, few = lacking || len(noted) < needed, few || len(votersAt(own, p)) < needed
 	}
 	if n.count != commits || !lacking {
 		n.count, n.write, n.spread, n.writeSince = commits, repeater{}, repeater{}, now
 	}
-	if lacking && n.write.isDue(now, wideRepeat) {
-		n.send(votersAt(own, v.present.Panels...), v.signedNote(n.count))
+	if lacking && n.write.isDue(now, WideRepeat) {
+		n.send(votersAt(own, v.Present.Panels...), v.signedNote(n.count))
 	}
-	if lacking && (few || now.Sub(n.writeSince) >= wideRepeat) && n.spread.isDue(now, farRepeat) {
-		n.send(votersAt(accepted&^own, v.present.Panels...), v.signedNote(n.count))
+	if lacking && (few || now.Sub(n.writeSince) >= WideRepeat) && n.spread.isDue(now, farRepeat) {
+		n.send(votersAt(accepted&^own, v.Present.Panels...), v.signedNote(n.count))
 	}
 	return !lacking
 }
 
 // signedNote returns one that no relay could make up.
-func (v *views) signedNote(count uint64) panel.Note {
-	signature := v.signing.sign(forNote, wire.AppendU64s(slices.Clone(v.run[:]), v.notes.view, count))
+func (v *Views) signedNote(count uint64) panel.Note {
+	signature := v.signing.sign(forNote, wire.AppendU64s(slices.Clone(v.Run[:]), v.notes.view, count))
 	return panel.Note{View: v.notes.view, Count: count, Signature: [signatureSize]byte(signature)}
 }
 
-// noteStalled reports whether a commit has long waited for its note. If the panel cannot move, only the next view can then hold it.
-func (v *views) noteStalled(now time.Time, commits uint64) bool {
-	return v.notes.count > commits && now.Sub(v.notes.writeSince) >= idleRepeat
+// NoteStalled reports whether a commit has long waited for its note. If the panel cannot move, only the next view can then hold it.
+func (v *Views) NoteStalled(now time.Time, commits uint64) bool {
+	return v.notes.count > commits && now.Sub(v.notes.writeSince) >= IdleRepeat
 }
 
-// noteRefused reports whether a reader has sealed a voter against this delegate's commit. That too can only go into the next view.
-func (v *views) noteRefused(commits uint64) bool {
+// NoteRefused reports whether a reader has sealed a voter against this delegate's commit. That too can only go into the next view.
+func (v *Views) NoteRefused(commits uint64) bool {
 	n := &v.notes
-	return n.count > commits && slices.ContainsFunc(votersAt(v.present.Sites(), v.present.Panels...), func(voter panel.Voter) bool {
+	return n.count > commits && slices.ContainsFunc(votersAt(v.Present.Sites(), v.Present.Panels...), func(voter panel.Voter) bool {
 		return n.heard[voter].Sealed && n.heard[voter].View == n.view
 	})
 }
 
-// testimony is what notes say of a view's commits, beyond those that are known.
-type testimony uint8
+// Testimony is what notes say of a view's commits, beyond those that are known.
+type Testimony uint8
 
 const (
-	unreadable testimony = iota // a voter has restarted or has left the cluster, or some node keeps none
-	unread                      // as yet
-	noneNoted
+	Unreadable Testimony = iota // a voter has restarted or has left the cluster, or some node keeps none
+	Unread                      // as yet
+	NoneNoted
 	oneNoted
 )
 
-// readNotes seals those of some sites, on its own panels and any others, and returns what they say to a host that knows of so many commits.
-func (v *views) readNotes(now time.Time, sites mesh.SiteSet, commits uint64, others ...panel.Panel) testimony {
+// ReadNotes seals those of some sites, on its own panels and any others, and returns what they say to a host that knows of so many commits.
+func (v *Views) ReadNotes(now time.Time, sites mesh.SiteSet, commits uint64, others ...panel.Panel) Testimony {
 	n := &v.notes
-	voters := votersAt(sites, slices.Concat(v.present.Panels, others)...)
+	voters := votersAt(sites, slices.Concat(v.Present.Panels, others)...)
 	var awaited []panel.Voter
-	said := noneNoted
+	said := NoneNoted
 	for _, voter := range voters {
 		switch note, seen := n.heard[voter]; {
 		case note.View == n.view && note.Count > commits:
-			if v.secret == (Secret{}) || note.Signature == v.signedNote(note.Count).Signature {
+			if v.Secret == (Secret{}) || note.Signature == v.signedNote(note.Count).Signature {
 				return oneNoted
 			}
-			said = unreadable
+			said = Unreadable
 		case note.View == n.view && note.Sealed:
-		case (seen && note.View != n.view) || n.hasRestarted(voter) || naming.RelayRemoved(v.cluster, v.present, voter):
-			said = unreadable
+		case (seen && note.View != n.view) || n.hasRestarted(voter) || naming.RelayRemoved(v.cluster, v.Present, voter):
+			said = Unreadable
 		default:
 			awaited = append(awaited, voter)
 		}
 	}
-	if now.Sub(n.read.due) >= awayTime || !v.cluster.Attached() { // it has not been asking
+	if now.Sub(n.read.due) >= AwayTime || !v.cluster.Attached() { // it has not been asking
 		n.readSince = now
 	}
 	if len(awaited) > 0 && n.read.isDue(now, farRepeat) {
 		n.send(awaited, panel.Note{View: n.view, Sealed: true})
 	}
-	if now.Sub(n.readSince) >= quietAfter {
+	if now.Sub(n.readSince) >= QuietAfter {
 		n.overdue = awaited
 	}
-	n.incomplete = said == unreadable || len(voters) == 0 || !v.present.Noted
+	n.incomplete = said == Unreadable || len(voters) == 0 || !v.Present.Noted
 	switch {
 	case len(awaited) > 0:
-		return unread
+		return Unread
 	case n.incomplete:
-		return unreadable
+		return Unreadable
 	}
-	return noneNoted
+	return NoneNoted
 }
+
+// NotesIncomplete reports whether the last reading met a voter that can never say that it has none.
+func (v *Views) NotesIncomplete() bool { return v.notes.incomplete }
 
 func (n *notes) hasRestarted(v panel.Voter) bool {
 	for other := range n.heard {

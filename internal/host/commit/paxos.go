@@ -9,93 +9,93 @@ import (
 // One decree of Paxos among the delegates, for both kinds of job. A job of fixed members
 // chooses a step's Fault (round.go), and an elastic one a ruling (agenda.go). Neither changes a seat.
 
-// stagger is how long each delegate leaves a ballot to the one before it. It
+// Stagger is how long each delegate leaves a ballot to the one before it. It
 // covers the two round trips of a ballot on the longest links, and is stretched
 // by each ballot that fails, so that proposers do not keep overtaking each other.
-const stagger = time.Second
+const Stagger = time.Second
 
 // maxStretch bounds that stretching, so that a long bad spell does not slow the recovery.
 const maxStretch = 8
 
-// ballot numbers an attempt to decide. Zero is none.
-type ballot uint64
+// Ballot numbers an attempt to decide. Zero is none.
+type Ballot uint64
 
-// fast is the first ballot. Nobody leads it, and it can only carry a plain commit.
-const fast ballot = 1
+// Fast is the first ballot. Nobody leads it, and it can only carry a plain commit.
+const Fast Ballot = 1
 
-func (b ballot) attempt() int64    { return int64(b / mesh.MaxSites) }
-func (b ballot) leader() mesh.Site { return mesh.Site(b % mesh.MaxSites) }
+func (b Ballot) attempt() int64    { return int64(b / mesh.MaxSites) }
+func (b Ballot) Leader() mesh.Site { return mesh.Site(b % mesh.MaxSites) }
 
 // Valid implements wire.Limited.
-func (b ballot) Valid() bool { return b <= maxCounter }
+func (b Ballot) Valid() bool { return b <= MaxCounter }
 
 // after returns the given leader's first ballot of a later attempt.
-func (b ballot) after(leader mesh.Site) ballot {
-	return (b/mesh.MaxSites+1)*mesh.MaxSites + ballot(leader)
+func (b Ballot) after(leader mesh.Site) Ballot {
+	return (b/mesh.MaxSites+1)*mesh.MaxSites + Ballot(leader)
 }
 
-// acceptor is a delegate's Paxos state. Gossiping it does the work of all four
+// Acceptor is a delegate's Paxos state. Gossiping it does the work of all four
 // Paxos messages: a leader's promise is its prepare, and its acceptance is its
 // request that others accept.
-type acceptor[V any] struct {
-	promised, accepted ballot
-	value              V
+type Acceptor[V any] struct {
+	Promised, Accepted Ballot
+	Value              V
 }
 
-// led reports whether the fast ballot has been shut.
-func (a *acceptor[V]) led() bool { return a.promised > fast }
+// Led reports whether the fast ballot has been shut.
+func (a *Acceptor[V]) Led() bool { return a.Promised > Fast }
 
-// voters are the delegates that decide, as one of them sees them. An elastic job
+// Voters are the delegates that decide, as one of them sees them. An elastic job
 // numbers them by site, and one of fixed members by position.
-type voters struct {
-	self    mesh.Site
-	all     mesh.SiteSet
-	audible mesh.SiteSet // heard lately, this one included
+type Voters struct {
+	Self    mesh.Site
+	All     mesh.SiteSet
+	Audible mesh.SiteSet // heard lately, this one included
 }
 
-// quorum reports whether these may decide.
-func (v voters) quorum(set mesh.SiteSet) bool { return 2*set.Len() > v.all.Len() }
+// Quorum reports whether these may decide.
+func (v Voters) Quorum(set mesh.SiteSet) bool { return 2*set.Len() > v.All.Len() }
 
-// motion is what a delegate would have a decree choose.
-type motion[V any] struct {
-	unanimous bool // the step may commit, and then
-	commit    V    // this is the same at every delegate
-	// needsLeader means that the fast ballot will not do.
-	needsLeader bool
-	// value is asked once a quorum has promised this delegate's ballot. Until it has an answer, the ballot waits.
-	value func(ballot) (v V, ok bool)
+// Motion is what a delegate would have a decree choose.
+type Motion[V any] struct {
+	Unanimous bool // the step may commit, and then
+	Commit    V    // this is the same at every delegate
+	// NeedsLeader means that the fast ballot will not do.
+	NeedsLeader bool
+	// Value is asked once a quorum has promised this delegate's ballot. Until it has an answer, the ballot waits.
+	Value func(Ballot) (v V, ok bool)
 }
 
-// proposer is what a delegate remembers of a decree, besides its acceptor.
-type proposer struct {
+// Proposer is what a delegate remembers of a decree, besides its acceptor.
+type Proposer struct {
 	stirred time.Time // when a ballot became needed, or the last one began
-	ledAt   time.Time // when this delegate began its own
-	turnAt  time.Time // when it will, if it is waiting for its turn
+	LedAt   time.Time // when this delegate began its own
+	TurnAt  time.Time // when it will, if it is waiting for its turn
 }
 
-// decree is all that a delegate knows of one at a moment.
-type decree[V any] struct {
-	voters
-	*proposer
-	acceptors [mesh.MaxSites]*acceptor[V] // of all the voters; only this delegate's is modified
+// Decree is all that a delegate knows of one at a moment.
+type Decree[V any] struct {
+	Voters
+	*Proposer
+	Acceptors [mesh.MaxSites]*Acceptor[V] // of all the voters; only this delegate's is modified
 }
 
-// agree plays this delegate's roles, and returns the value once it is chosen.
-func (d *decree[V]) agree(now time.Time, m motion[V]) (value V, chosen bool) {
+// Agree plays this delegate's roles, and returns the value once it is chosen.
+func (d *Decree[V]) Agree(now time.Time, m Motion[V]) (value V, chosen bool) {
 	d.accept(m)
 	d.prepare(now, m)
 	d.propose(m)
-	for _, a := range d.acceptors {
-		if a != nil && a.accepted != 0 && d.quorum(d.where(func(b *acceptor[V]) bool { return b.accepted == a.accepted })) {
-			return a.value, true
+	for _, a := range d.Acceptors {
+		if a != nil && a.Accepted != 0 && d.Quorum(d.where(func(b *Acceptor[V]) bool { return b.Accepted == a.Accepted })) {
+			return a.Value, true
 		}
 	}
 	return value, false
 }
 
-func (d *decree[V]) where(match func(*acceptor[V]) bool) mesh.SiteSet {
+func (d *Decree[V]) where(match func(*Acceptor[V]) bool) mesh.SiteSet {
 	var set mesh.SiteSet
-	for i, a := range d.acceptors {
+	for i, a := range d.Acceptors {
 		if a != nil && match(a) {
 			set = set.With(mesh.Site(i))
 		}
@@ -104,80 +104,80 @@ func (d *decree[V]) where(match func(*acceptor[V]) bool) mesh.SiteSet {
 }
 
 // accept takes up whatever ballots the others have begun or accepted.
-func (d *decree[V]) accept(m motion[V]) {
-	own := d.acceptors[d.self]
-	before := own.promised
-	if own.promised == 0 && m.unanimous {
-		*own = acceptor[V]{fast, fast, m.commit}
+func (d *Decree[V]) accept(m Motion[V]) {
+	own := d.Acceptors[d.Self]
+	before := own.Promised
+	if own.Promised == 0 && m.Unanimous {
+		*own = Acceptor[V]{Fast, Fast, m.Commit}
 	}
-	for _, a := range d.acceptors {
-		if a != nil && a.accepted > own.accepted && a.accepted >= own.promised {
-			*own = acceptor[V]{a.accepted, a.accepted, a.value}
+	for _, a := range d.Acceptors {
+		if a != nil && a.Accepted > own.Accepted && a.Accepted >= own.Promised {
+			*own = Acceptor[V]{a.Accepted, a.Accepted, a.Value}
 		}
 	}
-	for _, a := range d.acceptors {
+	for _, a := range d.Acceptors {
 		if a != nil {
-			own.promised = max(own.promised, a.promised)
+			own.Promised = max(own.Promised, a.Promised)
 		}
 	}
-	if own.promised != before {
+	if own.Promised != before {
 		d.stirred = time.Time{}
 	}
 }
 
 // prepare begins a ballot if one is needed and it is this delegate's turn. Turns go
 // in order among those that are heard, so no site's loss leaves the rest waiting for it.
-func (d *decree[V]) prepare(now time.Time, m motion[V]) {
-	own := d.acceptors[d.self]
-	d.turnAt = time.Time{}
-	if own.led() && own.promised.leader() == d.self {
+func (d *Decree[V]) prepare(now time.Time, m Motion[V]) {
+	own := d.Acceptors[d.Self]
+	d.TurnAt = time.Time{}
+	if own.Led() && own.Promised.Leader() == d.Self {
 		return
 	}
 	// Once a led ballot has shut the fast one, even a plain commit needs a leader.
-	begun := d.where(func(a *acceptor[V]) bool { return a.accepted != 0 }) != 0
-	needed := m.needsLeader || (own.led() && (m.unanimous || begun))
-	if !needed || !d.quorum(d.audible) {
+	begun := d.where(func(a *Acceptor[V]) bool { return a.Accepted != 0 }) != 0
+	needed := m.NeedsLeader || (own.Led() && (m.Unanimous || begun))
+	if !needed || !d.Quorum(d.Audible) {
 		d.stirred = time.Time{}
 		return
 	}
 	if d.stirred.IsZero() {
 		d.stirred = now
 	}
-	turn := (d.audible & (1<<d.self - 1)).Len()
-	if own.led() && d.audible.Has(own.promised.leader()) {
+	turn := (d.Audible & (1<<d.Self - 1)).Len()
+	if own.Led() && d.Audible.Has(own.Promised.Leader()) {
 		turn++
 	}
-	stretch := min(max(own.promised.attempt(), 1), maxStretch)
-	if at := d.stirred.Add(stagger * time.Duration(int64(turn)*stretch)); now.Before(at) {
-		d.turnAt = at
+	stretch := min(max(own.Promised.attempt(), 1), maxStretch)
+	if at := d.stirred.Add(Stagger * time.Duration(int64(turn)*stretch)); now.Before(at) {
+		d.TurnAt = at
 		return
 	}
-	own.promised, d.ledAt = own.promised.after(d.self), now
+	own.Promised, d.LedAt = own.Promised.after(d.Self), now
 }
 
 // propose gives this delegate's ballot its value, once a quorum has promised:
 // the latest that any of them has accepted, or else the motion's.
-func (d *decree[V]) propose(m motion[V]) {
-	own := d.acceptors[d.self]
-	b := own.promised
-	if !own.led() || b.leader() != d.self || own.accepted == b {
+func (d *Decree[V]) propose(m Motion[V]) {
+	own := d.Acceptors[d.Self]
+	b := own.Promised
+	if !own.Led() || b.Leader() != d.Self || own.Accepted == b {
 		return
 	}
-	promisers := d.where(func(a *acceptor[V]) bool { return a.promised == b })
-	if !d.quorum(promisers) {
+	promisers := d.where(func(a *Acceptor[V]) bool { return a.Promised == b })
+	if !d.Quorum(promisers) {
 		return
 	}
 	latest := own
 	for _, i := range promisers.Sites() {
-		if a := d.acceptors[i]; a.accepted > latest.accepted {
+		if a := d.Acceptors[i]; a.Accepted > latest.Accepted {
 			latest = a
 		}
 	}
-	value, ok := latest.value, latest.accepted != 0
+	value, ok := latest.Value, latest.Accepted != 0
 	if !ok {
-		value, ok = m.value(b)
+		value, ok = m.Value(b)
 	}
 	if ok {
-		*own = acceptor[V]{b, b, value}
+		*own = Acceptor[V]{b, b, value}
 	}
 }

@@ -27,46 +27,50 @@ type recital struct {
 	kind uint8
 	of   uint64 // the view of a fixed job, or an elastic one's founding
 	stretch
-	runs []run `most:"6"`
+	runs []FaultRun `most:"6"`
 }
 
 // Valid implements wire.Limited.
 func (r *recital) Valid() bool {
 	for i, x := range r.runs {
-		if !x.fault.exists() || x.fault.Site >= mesh.MaxSites || !r.has(x.from) || (i > 0 && x.from <= r.runs[i-1].from) {
+		if !x.Fault.Exists() || x.Fault.Site >= mesh.MaxSites || !r.has(x.From) || (i > 0 && x.From <= r.runs[i-1].From) {
 			return false
 		}
 	}
-	return r.kind == kindRecital && r.from < r.to && (len(r.runs) == 0 || r.runs[0].from == r.from)
+	return r.kind == kindRecital && r.from < r.to && (len(r.runs) == 0 || r.runs[0].From == r.from)
 }
 
-// chronicle is a history, and what it lacks.
-type chronicle struct {
+// Chronicle is a history, and what it lacks.
+type Chronicle struct {
 	history
 	wanted, givenUp []stretch // ascending
 	asked, answered time.Time // the second is zero until it has asked
 }
 
-// extend records what l says of the steps from the given one on.
-func (c *chronicle) extend(from uint64, l ledger) {
+// Extend records what l says of the steps from the given one on.
+func (c *Chronicle) Extend(from uint64, l Ledger) {
 	c.history.extend(from, l)
-	if len(l.runs) == maxRuns && from < l.runs[2].from && (l.runs[1].fault.Detail == "" || l.runs[1].fault.forgotten()) {
-		c.wanted = append(c.wanted, stretch{max(from, l.runs[1].from), l.runs[2].from})
+	if len(l.Runs) == MaxRuns && from < l.Runs[2].From && (l.Runs[1].Fault.Detail == "" || l.Runs[1].Fault.forgotten()) {
+		c.wanted = append(c.wanted, stretch{max(from, l.Runs[1].From), l.Runs[2].From})
 	}
 }
 
-func (c *chronicle) awaits(step uint64) bool {
+// Want has it ask why the steps from one up to another aborted. They come after any that it already asks about.
+func (c *Chronicle) Want(from, to uint64) { c.wanted = append(c.wanted, stretch{from, to}) }
+
+// HasGaps reports whether it is asking for some reasons, or has given that up.
+func (c *Chronicle) HasGaps() bool { return len(c.wanted)+len(c.givenUp) > 0 }
+
+// DropGivenUp forgets what it has asked for in vain.
+func (c *Chronicle) DropGivenUp() { c.givenUp = nil }
+
+// Awaits reports whether it is asking about a step.
+func (c *Chronicle) Awaits(step uint64) bool {
 	return slices.ContainsFunc(c.wanted, func(s stretch) bool { return s.has(step) })
 }
 
-// AwaitsReason reports whether Outcome may yet give a better reason for a step's abort.
-func (m *Member) AwaitsReason(step uint64) bool { return m.Err() == nil && m.history.awaits(step) }
-
-// AwaitsReason is as for a Member.
-func (e *Elastic) AwaitsReason(step uint64) bool { return e.Err() == nil && e.history.awaits(step) }
-
-// ask does so if that is due.
-func (c *chronicle) ask(now time.Time, cfg *Config, of uint64, hosts func() []mesh.Host) {
+// Ask does so if that is due.
+func (c *Chronicle) Ask(now time.Time, cfg *Config, of uint64, hosts func() []mesh.Host) {
 	switch {
 	case len(c.wanted) == 0:
 		c.answered = time.Time{}
@@ -82,13 +86,13 @@ func (c *chronicle) ask(now time.Time, cfg *Config, of uint64, hosts func() []me
 	c.asked = now
 	for _, h := range hosts() {
 		if h != cfg.Self {
-			cfg.Send(h, wire.Append(nil, cfg.protocolWith(h), recital{kind: kindRecital, of: of, stretch: c.wanted[0]}))
+			cfg.Send(h, wire.Append(nil, cfg.ProtocolWith(h), recital{kind: kindRecital, of: of, stretch: c.wanted[0]}))
 		}
 	}
 }
 
-// take reports whether a message is a recital, and acts on it if so. This host knows the outcomes before undecided.
-func (c *chronicle) take(now time.Time, cfg *Config, of, undecided uint64, from mesh.Host, b []byte) bool {
+// Take reports whether a message is a recital, and acts on it if so. This host knows the outcomes before undecided.
+func (c *Chronicle) Take(now time.Time, cfg *Config, of, undecided uint64, from mesh.Host, b []byte) bool {
 	if len(b) <= wire.MessageOverhead || b[wire.MessageOverhead] != kindRecital {
 		return false
 	}
@@ -101,7 +105,7 @@ func (c *chronicle) take(now time.Time, cfg *Config, of, undecided uint64, from 
 		r.to = min(r.to, undecided)
 		c.recite(&r)
 		if len(r.runs) > 0 {
-			cfg.Send(from, wire.Append(nil, cfg.protocolWith(from), r))
+			cfg.Send(from, wire.Append(nil, cfg.ProtocolWith(from), r))
 		}
 	case len(c.wanted) > 0 && r.from == c.wanted[0].from && r.to <= c.wanted[0].to:
 		c.rewrite(r.stretch, r.runs)
@@ -114,16 +118,16 @@ func (c *chronicle) take(now time.Time, cfg *Config, of, undecided uint64, from 
 }
 
 // recite answers a question as far as this host knows the reasons, and one message holds them.
-func (c *chronicle) recite(r *recital) {
+func (c *Chronicle) recite(r *recital) {
 	for _, gap := range slices.Concat(c.givenUp, c.wanted) {
 		if gap.to > r.from {
 			r.to = min(r.to, gap.from)
 		}
 	}
 	for i := c.index(r.from); i >= 0 && i < len(c.history); i++ {
-		next := run{max(c.history[i].from, r.from), c.history[i].fault}
-		if next.from >= r.to || len(r.runs) == maxRuns || !next.fault.exists() {
-			r.to = min(r.to, next.from)
+		next := FaultRun{max(c.history[i].From, r.from), c.history[i].Fault}
+		if next.From >= r.to || len(r.runs) == MaxRuns || !next.Fault.Exists() {
+			r.to = min(r.to, next.From)
 			return
 		}
 		r.runs = append(r.runs, next)
@@ -131,32 +135,13 @@ func (c *chronicle) recite(r *recital) {
 }
 
 // rewrite gives a stretch of aborts other reasons.
-func (h *history) rewrite(s stretch, runs []run) {
+func (h *history) rewrite(s stretch, runs []FaultRun) {
 	old, first, last := *h, h.index(s.from), h.index(s.to)
-	if old[first].from < s.from {
+	if old[first].From < s.from {
 		first++
 	}
 	*h = slices.Clone(old[:first])
-	for _, r := range slices.Concat(runs, []run{{s.to, old[last].fault}}, old[last+1:]) {
-		h.add(r)
+	for _, r := range slices.Concat(runs, []FaultRun{{s.to, old[last].Fault}}, old[last+1:]) {
+		h.Add(r)
 	}
-}
-
-func (e *Elastic) informants() (hosts []mesh.Host) {
-	for _, seat := range e.record.seats {
-		hosts = append(hosts, seat.Hosts[0])
-	}
-	for _, x := range e.record.exits { // one that has closed the job still answers
-		hosts = append(hosts, x.hosts[0])
-	}
-	return hosts
-}
-
-func (m *Member) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
-	return m.history.take(now, &m.cfg, m.view.id, m.Next(), from, b)
-}
-
-func (e *Elastic) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
-	e.missed.take(now, &e.cfg.Config, e.record.job, 0, from, b) // it takes answers, and gives none
-	return e.history.take(now, &e.cfg.Config, e.record.job, e.decided, from, b)
 }

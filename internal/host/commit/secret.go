@@ -37,26 +37,26 @@ func (s Secret) sign(p purpose, text []byte) []byte {
 }
 
 // secretFor returns the one to tell with some news: its run's, or else the one that this host would found a run with.
-func (c *Config) secretFor(n *viewNews) Secret {
-	if n.run == (panel.RunID{}) {
+func (c *Config) secretFor(n *ViewNews) Secret {
+	if n.Run == (panel.RunID{}) {
 		return c.Secret
 	}
-	return n.secret
+	return n.Secret
 }
 
-// hearSecret stops requiring signatures if a host that tells no secret is in the run, or is about to be.
-func (v *views) hearSecret(cfg *Config, n *viewNews) {
+// HearSecret stops requiring signatures if a host that tells no secret is in the run, or is about to be.
+func (v *Views) HearSecret(cfg *Config, n *ViewNews) {
 	switch {
-	case n.secret != Secret{}:
-	case n.run == panel.RunID{}:
-		cfg.Secret, v.secret = Secret{}, Secret{}
-	case n.run == v.run:
-		v.secret = Secret{}
+	case n.Secret != Secret{}:
+	case n.Run == panel.RunID{}:
+		cfg.Secret, v.Secret = Secret{}, Secret{}
+	case n.Run == v.Run:
+		v.Secret = Secret{}
 	}
 }
 
 // secrets returns those with which a will of the run may be sealed.
-func (v *views) secrets() []Secret { return slices.Compact([]Secret{v.signing, v.secret}) }
+func (v *Views) secrets() []Secret { return slices.Compact([]Secret{v.signing, v.Secret}) }
 
 // A view's signature follows its State, which relays of any protocol keep as it is. So does its revision, which those of protocol 2 drop.
 const (
@@ -111,17 +111,17 @@ func (s Secret) signViews(q panel.Question) panel.Question {
 
 // genuine reports whether an answer may be believed: a later view in it has been chosen, and
 // a successor that it says was accepted has been proposed in that ballot. It takes their signatures off.
-func (v *views) genuine(a *panel.Answer) bool {
+func (v *Views) genuine(a *panel.Answer) bool {
 	r, ok := a.Record()
-	if !ok || a.Run != v.run {
+	if !ok || a.Run != v.Run {
 		return true
 	}
-	if r.View.Number > v.present.Number {
-		ok = v.signing.verify(occasion{purpose: forChosen, run: v.run}, &r.View)
+	if r.View.Number > v.Present.Number {
+		ok = v.signing.verify(occasion{purpose: forChosen, run: v.Run}, &r.View)
 	}
 	if a.Verb == panel.Prepare && a.Refusal == panel.Granted && r.Accepted != (panel.Ballot{}) {
-		ok = v.signing.verify(occasion{forProposed, v.run, v.present.Number, r.Accepted}, &r.Successor) && ok
+		ok = v.signing.verify(occasion{forProposed, v.Run, v.Present.Number, r.Accepted}, &r.Successor) && ok
 	}
 	a.Records = []panel.Record{r}
-	return ok || v.secret == Secret{}
+	return ok || v.Secret == Secret{}
 }

@@ -16,53 +16,53 @@ import (
 // to seal. From their seals it settles the open step (settlement.go), and has the panel accept a successor that holds the
 // settlement. They differ only in when they want one, and whom it seats: see reform.go and regroup.go.
 
-// viewNews is what a host says of its view.
-type viewNews struct {
-	run     panel.RunID
-	stamp   panel.Stamp
-	sealed  bool // it will never vote or accept in this view again
-	sealing bool // a quorum has promised, so all are to seal
-	fenced  bool // a relay has said that another run has taken the name
+// ViewNews is what a host says of its view.
+type ViewNews struct {
+	Run     panel.RunID
+	Stamp   panel.Stamp
+	Sealed  bool // it will never vote or accept in this view again
+	Sealing bool // a quorum has promised, so all are to seal
+	Fenced  bool // a relay has said that another run has taken the name
 
 	// Between delegates only.
-	required uint64        // the newest panel that all the site's hosts require
-	voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
+	Required uint64        // the newest panel that all the site's hosts require
+	Voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
 
 	// These travel at the end of the message: see postscript.
-	secret   Secret `wire:"-"` // none once the run has met a host of protocol 2
-	revision uint32 `wire:"-"` // of the cluster file that lists those voters; zero in protocol 2
+	Secret   Secret `wire:"-"` // none once the run has met a host of protocol 2
+	Revision uint32 `wire:"-"` // of the cluster file that lists those voters; zero in protocol 2
 }
 
-// postscript is what protocol 3 has added to viewNews.
-type postscript struct {
-	secret   Secret
-	revision uint32
+// Postscript is what protocol 3 has added to ViewNews.
+type Postscript struct {
+	Secret   Secret
+	Revision uint32
 }
 
-func (c *Config) postscriptTo(n *viewNews) postscript {
+func (c *Config) PostscriptTo(n *ViewNews) Postscript {
 	own, _ := c.Cluster.Revisions()
-	return postscript{c.secretFor(n), own}
+	return Postscript{c.secretFor(n), own}
 }
 
-func (n *viewNews) sameView(other *viewNews) bool {
-	return n.run == other.run && n.stamp.View == other.stamp.View
+func (n *ViewNews) SameView(other *ViewNews) bool {
+	return n.Run == other.Run && n.Stamp.View == other.Stamp.View
 }
 
-// lacks reports whether the host needs to be sent another's whole view. Most messages have only its stamp.
-func (n *viewNews) lacks(other *viewNews) bool {
-	return other.stamp.View != 0 && (n.run != other.run || other.stamp.After(n.stamp))
+// Lacks reports whether the host needs to be sent another's whole view. Most messages have only its stamp.
+func (n *ViewNews) Lacks(other *ViewNews) bool {
+	return other.Stamp.View != 0 && (n.Run != other.Run || other.Stamp.After(n.Stamp))
 }
 
-// appendView adds the last part of a message, which is a whole view or none.
-func appendView(b []byte, p wire.Protocol, v *panel.View) []byte {
+// AppendView adds the last part of a message, which is a whole view or none.
+func AppendView(b []byte, p wire.Protocol, v *panel.View) []byte {
 	if v == nil || v.Number == 0 {
 		return append(b, 0)
 	}
 	return wire.Append(append(b, 1), p, *v)
 }
 
-// readView reads what appendView wrote, in a message that has given this stamp.
-func readView(r *wire.Reader, stamp panel.Stamp) *panel.View {
+// ReadView reads what AppendView wrote, in a message that has given this stamp.
+func ReadView(r *wire.Reader, stamp panel.Stamp) *panel.View {
 	if r.Number(1) == 0 {
 		return nil
 	}
@@ -73,80 +73,65 @@ func readView(r *wire.Reader, stamp panel.Stamp) *panel.View {
 
 func possibleView(v *panel.View) bool {
 	impossible := func(p panel.Panel) bool {
-		return p.Move > maxCounter || slices.ContainsFunc(p.Voters, func(v panel.Voter) bool { return v.Site >= mesh.MaxSites })
+		return p.Move > MaxCounter || slices.ContainsFunc(p.Voters, func(v panel.Voter) bool { return v.Site >= mesh.MaxSites })
 	}
-	return v.Number != 0 && v.Number <= maxCounter && (len(v.Panels) == 0) == (len(v.Seats) == 0) && !slices.ContainsFunc(v.Panels, impossible)
+	return v.Number != 0 && v.Number <= MaxCounter && (len(v.Panels) == 0) == (len(v.Seats) == 0) && !slices.ContainsFunc(v.Panels, impossible)
 }
 
-// views is one host's part in keeping and changing those of one run. The zero value knows of no run.
-type views struct {
-	viewNews
-	present   panel.View
+// Views is one host's part in keeping and changing those of one run. The zero value knows of no run.
+type Views struct {
+	ViewNews
+	Present   panel.View
 	signing   Secret // the run's, even if it is no longer told
 	widest    uint32 // the newest cluster file from which it has taken voters that its own lacks
 	site      mesh.Site
 	elastic   bool
 	cluster   Cluster
-	wished    wish
-	keeper    *naming.Keeper
-	proposer  *succession.Proposer
+	wished    Wish
+	Keeper    *naming.Keeper
+	Proposer  *succession.Proposer
 	mover     *succession.Mover
 	notes     notes
-	fencedAt  time.Time
-	reachedAt time.Time // since when it has known of the fence, and had a path to every member
+	FencedAt  time.Time
+	ReachedAt time.Time // since when it has known of the fence, and had a path to every member
 }
 
-func (c *Config) naming(role uint64) naming.Config {
-	self := panel.Process{Host: c.Self, ID: c.Process}
-	return naming.Config{Self: self, Elastic: c.elastic, Asker: mix(mix(c.Incarnation, role), c.runs), Ask: c.Ask, Cluster: c.Cluster, Paused: c.Paused}
-}
-
-// The roles in which a host asks its questions.
-const (
-	asFounder = iota
-	asKeeper
-	asProposer
-	asMover
-	asNoter
-	asWatcher
-)
-
-// enter takes up a view, with no seal. The secret counts only if the run is new to it.
-func (v *views) enter(cfg *Config, run panel.RunID, secret Secret, view panel.View) {
-	if run != v.run {
+// Enter takes up a view, with no seal. The secret counts only if the run is new to it.
+func (v *Views) Enter(cfg *Config, run panel.RunID, secret Secret, view panel.View) {
+	if run != v.Run {
 		// A delegate that has yet to join may come back to a run, and must not use a ballot twice.
-		cfg.runs++
-		keeping := cfg.naming(asKeeper)
+		cfg.RenewAskers()
+		keeping := cfg.Naming(asKeeper)
 		keeping.Ask = func(to mesh.Site, q panel.Question) { cfg.Ask(to, secret.signViews(q)) }
 		asking := func(role uint64) succession.Config {
-			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: keeping.Ask,
-				Removed: func(voter panel.Voter) bool { return naming.RelayRemoved(cfg.Cluster, v.present, voter) }}
+			return succession.Config{Run: run, Asker: Mix(Mix(cfg.Incarnation, role), cfg.runs), Ask: keeping.Ask,
+				Removed: func(voter panel.Voter) bool { return naming.RelayRemoved(cfg.Cluster, v.Present, voter) }}
 		}
-		*v = views{site: cfg.Self.Site, elastic: cfg.elastic, cluster: cfg.Cluster, keeper: naming.NewKeeper(keeping),
-			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
-		v.signing, v.secret = secret, secret
+		*v = Views{site: cfg.Self.Site, elastic: cfg.Elastic, cluster: cfg.Cluster, Keeper: naming.NewKeeper(keeping),
+			Proposer: succession.NewProposer(asking(AsProposer)), mover: succession.NewMover(asking(asMover))}
+		v.signing, v.Secret = secret, secret
 	}
-	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced, secret: v.secret}
+	v.Present, v.ViewNews = view, ViewNews{Run: run, Stamp: view.Stamp(), Fenced: v.Fenced, Secret: v.Secret}
 	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},
-		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.naming(asNoter).Asker, Number: view.Number}}
-	v.proposer.Rest()
+		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.Naming(asNoter).Asker, Number: view.Number}}
+	v.Proposer.Rest()
 	v.mover.Rest()
 }
 
-// hear takes in what another host says of the same run, and the view that it has sent, if any.
-func (v *views) hear(n *viewNews, sent *panel.View) {
-	if n.run != v.run || v.keeper == nil {
+// Hear takes in what another host says of the same run, and the view that it has sent, if any.
+func (v *Views) Hear(n *ViewNews, sent *panel.View) {
+	if n.Run != v.Run || v.Keeper == nil {
 		return
 	}
-	v.fenced = v.fenced || n.fenced
-	if !n.sameView(&v.viewNews) {
+	v.Fenced = v.Fenced || n.Fenced
+	if !n.SameView(&v.ViewNews) {
 		return
 	}
-	if sent != nil && n.stamp.After(v.stamp) {
+	if sent != nil && n.Stamp.After(v.Stamp) {
 		v.require(*sent)
 	}
-	if n.sealing {
-		v.sealed, v.sealing = true, true
+	if n.Sealing {
+		v.Sealed, v.Sealing = true, true
 	}
 }
 
@@ -155,45 +140,45 @@ func (v *views) hear(n *viewNews, sent *panel.View) {
 // In an elastic job a sealed host does too, or relays that failed just after the seals would stop the job for good. Only the view's
 // own delegates propose there, so once all have followed, no ballot is left that asks the old panel alone.
 // In a fixed job a new process may be proposing with the panels of any sealed host.
-func (v *views) require(moved panel.View) {
-	if !v.sealed || (v.elastic && v.proposer.Follow(moved)) {
-		v.present, v.stamp = moved, moved.Stamp()
+func (v *Views) require(moved panel.View) {
+	if !v.Sealed || (v.elastic && v.Proposer.Follow(moved)) {
+		v.Present, v.Stamp = moved, moved.Stamp()
 	}
 }
 
-// answered takes in a relay's answer, and reports whether there may be something to do about it. Most checks' answers say nothing new.
-func (v *views) answered(now time.Time, a *panel.Answer) bool {
-	if v.keeper == nil || !v.genuine(a) {
+// Answered takes in a relay's answer, and reports whether there may be something to do about it. Most checks' answers say nothing new.
+func (v *Views) Answered(now time.Time, a *panel.Answer) bool {
+	if v.Keeper == nil || !v.genuine(a) {
 		return false
 	}
 	if a.Asker == v.notes.ticket.Asker {
 		return v.notes.answered(a)
 	}
-	v.proposer.Answered(now, a)
+	v.Proposer.Answered(now, a)
 	v.mover.Answered(a)
-	return v.keeper.Answered(now, a) || a.Verb != panel.Check
+	return v.Keeper.Answered(now, a) || a.Verb != panel.Check
 }
 
-// keep has the site's relays hold the view, and returns any later one that a relay has shown.
-func (v *views) keep(now time.Time) (later panel.View, ok bool) {
+// Keep has the site's relays hold the view, and returns any later one that a relay has shown.
+func (v *Views) Keep(now time.Time) (later panel.View, ok bool) {
 	v.notes.overdue = nil
-	v.keeper.Keep(now, v.run, v.present)
-	v.keeper.Tick(now)
-	v.fenced = v.fenced || v.keeper.Replaced()
-	v.voters = v.keeper.Voters()
-	if slices.Equal(v.voters, v.listed(v.site)) {
-		v.voters = nil
+	v.Keeper.Keep(now, v.Run, v.Present)
+	v.Keeper.Tick(now)
+	v.Fenced = v.Fenced || v.Keeper.Replaced()
+	v.Voters = v.Keeper.Voters()
+	if slices.Equal(v.Voters, v.listed(v.site)) {
+		v.Voters = nil
 	}
-	later, ok = v.keeper.Later()
-	return later, ok && later.Number > v.present.Number && possibleView(&later)
+	later, ok = v.Keeper.Later()
+	return later, ok && later.Number > v.Present.Number && possibleView(&later)
 }
 
 // listed returns a site's voters in the newest panel.
-func (v *views) listed(site mesh.Site) []panel.Voter {
-	if len(v.present.Panels) == 0 {
+func (v *Views) listed(site mesh.Site) []panel.Voter {
+	if len(v.Present.Panels) == 0 {
 		return nil
 	}
-	voters := v.present.Panels[len(v.present.Panels)-1].Voters
+	voters := v.Present.Panels[len(v.Present.Panels)-1].Voters
 	bound := func(site mesh.Site) int {
 		i, _ := slices.BinarySearchFunc(voters, site, func(v panel.Voter, s mesh.Site) int { return int(v.Site) - int(s) })
 		return i
@@ -203,14 +188,14 @@ func (v *views) listed(site mesh.Site) []panel.Voter {
 
 // liveVoters returns a panel's worth, from what the sites' delegates have said. A site that has said nothing keeps those
 // that it has. It returns nil if some site would have none.
-func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews) (all []panel.Voter) {
+func (v *Views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *ViewNews) (all []panel.Voter) {
 	own, _ := v.cluster.Revisions()
 	for _, site := range sites.Sites() {
 		voters := v.listed(site)
-		if n := newsOf(site); n != nil && n.run == v.run && len(n.voters) > 0 {
-			known := slices.DeleteFunc(slices.Clone(n.voters), v.unlisted)
-			if len(known) < len(n.voters) && n.revision > own { // the others have been added since
-				voters, v.widest = n.voters, max(v.widest, n.revision)
+		if n := newsOf(site); n != nil && n.Run == v.Run && len(n.Voters) > 0 {
+			known := slices.DeleteFunc(slices.Clone(n.Voters), v.unlisted)
+			if len(known) < len(n.Voters) && n.Revision > own { // the others have been added since
+				voters, v.widest = n.Voters, max(v.widest, n.Revision)
 			} else if len(known) > 0 {
 				voters = known
 			}
@@ -224,99 +209,99 @@ func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews)
 }
 
 // unlisted reports whether this host's cluster file lacks a relay.
-func (v *views) unlisted(voter panel.Voter) bool {
+func (v *Views) unlisted(voter panel.Voter) bool {
 	return !slices.Contains(v.cluster.RelaysOf(voter.Site), voter.Relay)
 }
 
-// move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
+// Move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
 // A member that requires the new panel has told of its commits too. So the state that goes with that panel alone has all that were noted only on the old.
-func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews, draft func() panel.View) {
-	required, stale := !v.keeper.DropWait(v.present).Exists(), false
-	for _, seat := range v.present.Seats {
+func (v *Views) Move(now time.Time, newsOf func(mesh.Site) *ViewNews, draft func() panel.View) {
+	required, stale := !v.Keeper.DropWait(v.Present).Exists(), false
+	for _, seat := range v.Present.Seats {
 		n := newsOf(seat.Delegate.Host.Site)
-		if n == nil || !n.sameView(&v.viewNews) || n.sealed != v.sealed {
+		if n == nil || !n.SameView(&v.ViewNews) || n.Sealed != v.Sealed {
 			return
 		}
-		required = required && n.required >= v.stamp.Newest
-		stale = stale || len(n.voters) > 0
+		required = required && n.Required >= v.Stamp.Newest
+		stale = stale || len(n.Voters) > 0
 	}
 	var wanted []panel.Voter
 	if required && (stale || len(v.mover.Awaited()) > 0) {
-		wanted = v.liveVoters(v.present.Sites(), newsOf)
+		wanted = v.liveVoters(v.Present.Sites(), newsOf)
 	}
-	moved := v.mover.Advance(now, v.dated(v.present), wanted, required, v.keeper.Vouched())
-	if moved.Stamp().Oldest != v.stamp.Oldest {
+	moved := v.mover.Advance(now, v.dated(v.Present), wanted, required, v.Keeper.Vouched())
+	if moved.Stamp().Oldest != v.Stamp.Oldest {
 		moved.State = draft().State
 	}
 	v.require(moved)
 }
 
 // dated returns a view that is about to get voters or seats from this host's cluster file.
-func (v *views) dated(view panel.View) panel.View {
+func (v *Views) dated(view panel.View) panel.View {
 	own, _ := v.cluster.Revisions()
-	view.Revision = max(v.present.Revision, own, v.widest)
+	view.Revision = max(v.Present.Revision, own, v.widest)
 	return view
 }
 
-// wiped reports whether no relay is left that could say whether a job on one site has been replaced.
-func (v *views) wiped() bool { return v.keeper.Lost() }
+// Wiped reports whether no relay is left that could say whether a job on one site has been replaced.
+func (v *Views) Wiped() bool { return v.Keeper.Lost() }
 
-// wish is how far a delegate would go towards the next view.
-type wish uint8
+// Wish is how far a delegate would go towards the next view.
+type Wish uint8
 
 const (
-	stay    wish = iota
-	persist      // it may want one again, so it goes on with a ballot that it has begun
-	prepare      // it may soon want one, so it saves the time that the promises take
-	change
+	Stay    Wish = iota
+	Persist      // it may want one again, so it goes on with a ballot that it has begun
+	Prepare      // it may soon want one, so it saves the time that the promises take
+	Change
 )
 
-// pursue works towards the next view, after so many other delegates have had their turns. Once a host has sealed, there must be one.
-func (v *views) pursue(now time.Time, w wish, turn int) {
-	if v.sealing {
-		w = change
+// Pursue works towards the next view, after so many other delegates have had their turns. Once a host has sealed, there must be one.
+func (v *Views) Pursue(now time.Time, w Wish, turn int) {
+	if v.Sealing {
+		w = Change
 	}
 	v.wished = w
-	if w != change && v.proposer.Renew(now, v.present, turn, v.keeper.CopyOf) {
+	if w != Change && v.Proposer.Renew(now, v.Present, turn, v.Keeper.CopyOf) {
 		return
 	}
-	if w == stay || (w == prepare && turn > 0) || (w == persist && !v.proposer.Begun()) {
-		v.proposer.Rest()
+	if w == Stay || (w == Prepare && turn > 0) || (w == Persist && !v.Proposer.Begun()) {
+		v.Proposer.Rest()
 		return
 	}
-	v.proposer.Pursue(now, v.present, turn)
-	if w == change && v.maySeal() {
-		v.sealed, v.sealing = true, true
+	v.Proposer.Pursue(now, v.Present, turn)
+	if w == Change && v.MaySeal() {
+		v.Sealed, v.Sealing = true, true
 	}
 }
 
-// maySeal reports whether nothing is known to keep this host from having a successor chosen. A seal stops every step until then.
-func (v *views) maySeal() bool {
-	return v.proposer.Promised() && !v.keeper.SuccessorWait(v.present).Exists()
+// MaySeal reports whether nothing is known to keep this host from having a successor chosen. A seal stops every step until then.
+func (v *Views) MaySeal() bool {
+	return v.Proposer.Promised() && !v.Keeper.SuccessorWait(v.Present).Exists()
 }
 
-// propose is succession.Proposer.Propose, once later founders would be sure to hear of the choice.
-func (v *views) propose(now time.Time, successor func() (panel.View, bool)) {
-	if !v.keeper.SuccessorWait(v.present).Exists() {
-		v.proposer.Propose(now, successor)
+// Propose is succession.Proposer.Propose, once later founders would be sure to hear of the choice.
+func (v *Views) Propose(now time.Time, successor func() (panel.View, bool)) {
+	if !v.Keeper.SuccessorWait(v.Present).Exists() {
+		v.Proposer.Propose(now, successor)
 	}
 }
 
-// successor returns the view after this one, unless some site has yet to name its voters.
-func (v *views) successor(draft panel.View, newsOf func(mesh.Site) *viewNews) (panel.View, bool) {
-	draft.Number = v.present.Number + 1
+// Successor returns the view after this one, unless some site has yet to name its voters.
+func (v *Views) Successor(draft panel.View, newsOf func(mesh.Site) *ViewNews) (panel.View, bool) {
+	draft.Number = v.Present.Number + 1
 	if voters := v.liveVoters(draft.Sites(), newsOf); voters != nil {
 		draft.Panels = []panel.Panel{{Voters: voters}}
 	}
 	return v.dated(draft), possibleView(&draft)
 }
 
-// deadline returns the earlier of limit and the time when something is next due.
-func (v *views) deadline(now, limit time.Time) time.Time {
-	if v.keeper == nil {
+// Deadline returns the earlier of limit and the time when something is next due.
+func (v *Views) Deadline(now, limit time.Time) time.Time {
+	if v.Keeper == nil {
 		return limit
 	}
-	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline(), v.notes.write.due, v.notes.read.due} {
+	for _, t := range [...]time.Time{v.Keeper.Deadline(), v.Proposer.Deadline(), v.mover.Deadline(), v.notes.write.due, v.notes.read.due} {
 		if t.After(now) && t.Before(limit) {
 			limit = t
 		}
@@ -324,42 +309,42 @@ func (v *views) deadline(now, limit time.Time) time.Time {
 	return limit
 }
 
-// changeWait returns the relays that a change of view has long been waiting for, if it has.
-func (v *views) changeWait(cfg *Config) Fault {
+// ChangeWait returns the relays that a change of view has long been waiting for, if it has.
+func (v *Views) ChangeWait(cfg *Config) Fault {
 	noted := cfg.awaiting(v.notes.overdue, "relays may know if the last step committed; if they are dead, start or remove them")
-	if len(v.present.Seats) > 0 && v.present.Seats[0].Delegate.Host == cfg.Self {
-		noted = noted.or(cfg.faultOf(v.keeper.DropWait(v.present)))
+	if len(v.Present.Seats) > 0 && v.Present.Seats[0].Delegate.Host == cfg.Self {
+		noted = noted.Or(cfg.FaultOf(v.Keeper.DropWait(v.Present)))
 	}
-	if v.wished != change {
+	if v.wished != Change {
 		return noted
 	}
-	return noted.or(cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks")).
-		or(cfg.faultOf(v.keeper.SuccessorWait(v.present)))
+	return noted.Or(cfg.awaiting(v.Proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks")).
+		Or(cfg.FaultOf(v.Keeper.SuccessorWait(v.Present)))
 }
 
-// checkWait returns why the site cannot vote, though its hosts have.
-func (v *views) checkWait(cfg *Config) Fault {
-	if len(v.present.Seats) == 0 || v.sealed || v.keeper.Passed() {
+// CheckWait returns why the site cannot vote, though its hosts have.
+func (v *Views) CheckWait(cfg *Config) Fault {
+	if len(v.Present.Seats) == 0 || v.Sealed || v.Keeper.Passed() {
 		return Fault{}
 	}
-	if mover := v.present.Seats[0].Delegate.Host; len(v.voters) > 0 && mover.Site != v.site { // this site's relays are well, but not on the panel
-		return hostFault(mover, Silent, "has yet to take restarted relays back, for which it must hear every host")
+	if mover := v.Present.Seats[0].Delegate.Host; len(v.Voters) > 0 && mover.Site != v.site { // this site's relays are well, but not on the panel
+		return HostFault(mover, Silent, "has yet to take restarted relays back, for which it must hear every host")
 	}
 	var f Fault
 	if !v.mover.Unvouched() { // or else the keeper knows who can help
 		f = cfg.awaiting(v.mover.Awaited(), "a relay that has restarted counts again once these have stored the job")
 	}
-	return f.or(cfg.faultOf(v.keeper.Wait()))
+	return f.Or(cfg.FaultOf(v.Keeper.Wait()))
 }
 
-func (c *Config) faultOf(w naming.Wait) Fault {
+func (c *Config) FaultOf(w naming.Wait) Fault {
 	if !w.Exists() {
 		return Fault{}
 	}
 	if len(w.Relays) > 0 {
 		return c.awaiting(w.Relays, w.For)
 	}
-	return Fault{w.Site, Silent, clip(w.For)}
+	return Fault{w.Site, Silent, Clip(w.For)}
 }
 
 // awaiting names relays, and blames the first one's site.
@@ -376,13 +361,21 @@ func (c *Config) awaiting(voters []panel.Voter, text string) Fault {
 			text += " (its disk has failed)"
 		}
 	}
-	return Fault{c.blamed(voters[0].Site), Silent, clip(text)}
+	return Fault{c.blamed(voters[0].Site), Silent, Clip(text)}
 }
 
 // blamed returns the site to name for a wait at one. A fixed job's hosts take no message that names a site outside it.
 func (c *Config) blamed(site mesh.Site) mesh.Site {
-	if c.elastic || slices.ContainsFunc(c.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == site }) {
+	if c.Elastic || slices.ContainsFunc(c.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == site }) {
 		return site
 	}
 	return c.Self.Site
+}
+
+// Stranded reports whether a view has several members, and all of this site's relays have lost it. Then it cannot leave out
+// a site that has gone over to another founding, and for that one to give way would lose both.
+func (n *ViewNews) Stranded(view *panel.View) bool {
+	return len(view.Seats) > 1 && len(n.Voters) > 0 && !slices.ContainsFunc(n.Voters, func(live panel.Voter) bool {
+		return slices.ContainsFunc(view.Panels[0].Voters, func(listed panel.Voter) bool { return listed.Copy == live.Copy })
+	})
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
+	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -136,7 +138,7 @@ func TestAHostThatHasReadAWillIsOwedTheReasonUntilItHasThat(t *testing.T) {
 		steps[0].Abort(o.now, "a pause")
 		o.wait(3 * time.Second)
 		jobs[0].Leave(o.now)
-		o.sites[1].Access.Table[0].Wills = jobs[0].Ledger().(*commit.Member).Wills()
+		o.sites[1].Access.Table[0].Wills = jobs[0].Ledger().(*fixed.Member).Wills()
 		o.wait(delay)
 		o.cut = 0
 		jobs[0].NoteDebts(o.now)
@@ -384,7 +386,7 @@ func TestASiteThatWasLeftOutHasAWillFromMembersThatNeverHeardItAndHaveRunOtherJo
 	o.cut = mesh.SetOf(2)
 	o.commit(steps[:2])
 	o.commit([]*collective.Step{jobs[0].Begin(o.now), jobs[1].Begin(o.now)})
-	jobs[1].Ledger().(*commit.Elastic).PeerRestarted(o.now, mesh.Host{Site: 2}) // so it knows as little of that as one that came later
+	jobs[1].Ledger().(*elastic.Member).PeerRestarted(o.now, mesh.Host{Site: 2}) // so it knows as little of that as one that came later
 	jobs[1].Close()
 	for n := range 100 {
 		other, _ := o.sites[1].Collectives.Join(o.now, collective.JobConfig{Name: fmt.Sprint(n), Hosts: [][]mesh.Host{{{Site: 1}}}})

@@ -50,12 +50,12 @@ var hooks = []hook{
 		`},
 	// Those who kept their results would never join in, and the hang would hide the bug.
 	{file: "host/collective/rerun.go", at: "!slices.ContainsFunc(s.ops, used)", before: "!s.mayKeepExcludedInput() && "},
-	{file: "host/commit/agenda.go", at: "n.standing.holds == e.Commits()+1", after: " || plant.On(plant.EarlyVote)"},
+	{file: "host/commit/elastic/agenda.go", at: "n.standing.holds == e.Commits()+1", after: " || plant.On(plant.EarlyVote)"},
 	// It needs no majority to leave sites out, so both sides of a partition go on.
-	{file: "host/commit/delegate.go", at: "next, chosen := d.regroup(a, &g)", after: `
+	{file: "host/commit/elastic/delegate.go", at: "next, chosen := d.regroup(a, &g)", after: `
 		if plant.On(plant.TwoMemberships) && !chosen && a.opened() && d.site.unheard != 0 {
 			r := a.record.undecided().reseated(d.site.unheard, nil)
-			next, chosen = e.views.successor(r.draft(), d.memberNews(a))
+			next, chosen = e.views.Successor(r.draft(), d.memberNews(a))
 		}`},
 	{file: "host/naming/keeper.go", at: "k.later.Number > k.view.Number", after: " && !plant.On(plant.TwoMemberships) && !plant.On(plant.StaleView)"},
 	{file: "proto/panel/record.go", at: "!e.lacks(v)", before: `plant.On(plant.StaleView) && v.Number > 0 && v.Number < e.View.Number {
@@ -65,22 +65,22 @@ var hooks = []hook{
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
 	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
 	{file: "host/naming/ending.go", at: "if e.done", after: " || plant.On(plant.NoFence)"},
-	{file: "host/commit/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
-	{file: "host/commit/delegate.go", at: "since := d.inTouchSince", after: `
+	{file: "host/commit/elastic/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
+	{file: "host/commit/elastic/delegate.go", at: "since := d.inTouchSince", after: `
 		if plant.On(plant.TwoMemberships) {
 			since = time.Time{}
 		}`},
-	{file: "host/commit/delegate.go", at: "d.site.unheard.With(c.host.Site)\n\t\t}\n\t}", after: `
-		if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 15 {
+	{file: "host/commit/elastic/delegate.go", at: "d.site.unheard.With(c.host.Site)\n\t\t}\n\t}", after: `
+		if plant.On(plant.FalseSilence) && a.record.steps.Next%16 == 15 {
 			d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 		}`},
-	{file: "host/commit/elastic.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
-	{file: "host/commit/ledger.go", at: "f := h[i].fault", after: `
-		if plant.On(plant.ForgottenCause) && f.exists() {
+	{file: "host/commit/elastic/member.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
+	{file: "host/commit/ledger.go", at: "f := h[i].Fault", after: `
+		if plant.On(plant.ForgottenCause) && f.Exists() {
 			f = Fault{Cause: Forgotten}
 		}`},
-	{file: "host/commit/reform.go", at: "at := r.spentAt()", before: `if plant.On(plant.LostUnvoted) && m.inView() && m.quorumLost(m.gone(m.view)) {
-			m.failure = lost
+	{file: "host/commit/fixed/reform.go", at: "at := r.spentAt()", before: `if plant.On(plant.LostUnvoted) && m.inView() && m.quorumLost(m.gone(m.view)) {
+			m.failure = commit.Lost
 		}
 		`},
 	{file: "host/succession/proposer.go", at: "func (p *Proposer) Wiped() bool {", after: `
@@ -91,11 +91,11 @@ var hooks = []hook{
 				}
 			}
 		}`},
-	{file: "host/commit/assembly.go", at: "func (a *assembly) silent() mesh.SiteSet {", after: `
+	{file: "host/commit/elastic/assembly.go", at: "func (a *assembly) silent() mesh.SiteSet {", after: `
 		if plant.On(plant.GraceHang) {
 			return 0
 		}`},
-	{file: "host/commit/grace.go", at: "grace := d.host.cfg.Grace", after: `
+	{file: "host/commit/elastic/grace.go", at: "grace := d.host.cfg.Grace", after: `
 		if plant.On(plant.ShortGrace) {
 			grace /= 10
 		}
@@ -103,9 +103,9 @@ var hooks = []hook{
 			grace = 0
 		}`},
 	{file: "host/collective/grace.go", at: "e.applied != l.Commits", after: " || plant.On(plant.LateFetch)"},
-	{file: "host/commit/round.go", at: "r.wakeAt(r.turnAt)", after: `
-		if plant.On(plant.NoQuorum) && r.parts[r.site].voted && (unanimous || complained || d.audible != d.all) {
-			return Fault{}, true
+	{file: "host/commit/fixed/round.go", at: "r.wakeAt(r.TurnAt)", after: `
+		if plant.On(plant.NoQuorum) && r.parts[r.site].Voted && (unanimous || complained || d.Audible != d.All) {
+			return commit.Fault{}, true
 		}`},
 	{file: "host/stream/receive.go", at: "s.makeReady(p)", before: `if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
 			in.read += uint64(len(p.data))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -51,7 +52,7 @@ type membership struct {
 
 func (j *elasticJob) patience() time.Duration {
 	if j.cfg.Patience == 0 {
-		return commit.DefaultElasticPatience
+		return elastic.DefaultPatience
 	}
 	return j.cfg.Patience
 }

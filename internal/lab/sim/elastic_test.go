@@ -9,7 +9,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -68,7 +68,7 @@ func TestNoSiteIsSpecial(t *testing.T) {
 		restart := s.killSite(site)
 		s.wait(200 * time.Millisecond) // for a step that had its vote to commit
 		took := s.commitsAmong(j, s.everySite()&^mesh.SetOf(site))
-		s.expect(took < commit.DefaultElasticPatience+time.Second/2 && j.tally.Aborts == 0, "losing site %d took %v and %d aborts", site, took, j.tally.Aborts)
+		s.expect(took < elastic.DefaultPatience+time.Second/2 && j.tally.Aborts == 0, "losing site %d took %v and %d aborts", site, took, j.tally.Aborts)
 		restart()
 		s.end()
 	}

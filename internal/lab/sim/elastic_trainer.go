@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -91,7 +92,7 @@ func (t *elasticTrainer) String() string {
 		t.attempt != nil, t.leaving, f.Site, f)
 }
 
-func (t *elasticTrainer) ledger() *commit.Elastic { return t.core.Ledger().(*commit.Elastic) }
+func (t *elasticTrainer) ledger() *elastic.Member { return t.core.Ledger().(*elastic.Member) }
 
 func (t *elasticTrainer) work() {
 	if t.closed {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -33,7 +33,7 @@ func TestTheSumWithoutALostSiteBeginsBeforeItIsLeftOut(t *testing.T) {
 		j, sum := s.trainLong()
 		restart := s.killSite(site)
 		took := s.commitsAmong(j, s.everySite()&^mesh.SetOf(site))
-		s.expect(took > commit.DefaultElasticPatience && took < commit.DefaultElasticPatience+sum, "losing site %d took %v, and a sum %v", site, took, sum)
+		s.expect(took > elastic.DefaultPatience && took < elastic.DefaultPatience+sum, "losing site %d took %v, and a sum %v", site, took, sum)
 		t.Log(took, sum)
 		restart()
 		s.end()

@@ -1,0 +1,25 @@
+package elastic
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// AwaitsReason is as for a Member.
+func (e *Member) AwaitsReason(step uint64) bool { return e.Err() == nil && e.history.Awaits(step) }
+
+func (e *Member) informants() (hosts []mesh.Host) {
+	for _, seat := range e.record.seats {
+		hosts = append(hosts, seat.Hosts[0])
+	}
+	for _, x := range e.record.exits { // one that has closed the job still answers
+		hosts = append(hosts, x.hosts[0])
+	}
+	return hosts
+}
+
+func (e *Member) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
+	e.missed.Take(now, &e.cfg.Config, e.record.job, 0, from, b) // it takes answers, and gives none
+	return e.history.Take(now, &e.cfg.Config, e.record.job, e.decided, from, b)
+}

@@ -36,7 +36,7 @@ type Config struct {
 	// OtherKind reads a message of the other kind of job: it is elastic.Glance in a fixed job, and fixed.Glance in an elastic one.
 	OtherKind func(msg []byte, p wire.Protocol) (Glimpse, bool)
 
-	Elastic bool
+	Elastic bool   // elastic.New sets it
 	runs    uint64 // that it has taken up
 }
 
@@ -93,6 +93,7 @@ const (
 	Handover = 5 * time.Second
 )
 
+// Later returns the later of two times.
 func Later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a

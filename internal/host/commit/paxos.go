@@ -7,7 +7,7 @@ import (
 )
 
 // One decree of Paxos among the delegates, for both kinds of job. A job of fixed members
-// chooses a step's Fault (round.go), and an elastic one a ruling (agenda.go). Neither changes a seat.
+// chooses a step's Fault (fixed/round.go), and an elastic one a ruling (elastic/agenda.go). Neither changes a seat.
 
 // Stagger is how long each delegate leaves a ballot to the one before it. It
 // covers the two round trips of a ballot on the longest links, and is stretched

@@ -14,7 +14,7 @@ import (
 
 // Both kinds of job change their view in the same way. A delegate gets the panel's promises, and then calls on the hosts
 // to seal. From their seals it settles the open step (settlement.go), and has the panel accept a successor that holds the
-// settlement. They differ only in when they want one, and whom it seats: see reform.go and regroup.go.
+// settlement. They differ only in when they want one, and whom it seats: see fixed/reform.go and elastic/regroup.go.
 
 // ViewNews is what a host says of its view.
 type ViewNews struct {

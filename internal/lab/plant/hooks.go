@@ -99,7 +99,7 @@ var hooks = []hook{
 		if plant.On(plant.ShortGrace) {
 			grace /= 10
 		}
-		if plant.On(plant.GraceHang) && a.audible != a.all {
+		if plant.On(plant.GraceHang) && a.Audible != a.All {
 			grace = 0
 		}`},
 	{file: "host/collective/grace.go", at: "e.applied != l.Commits", after: " || plant.On(plant.LateFetch)"},

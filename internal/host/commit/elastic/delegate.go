@@ -33,10 +33,7 @@ type delegate struct {
 	inTouchSince, inTouchAt time.Time
 	longSilent              mesh.SiteSet // the members that have been so for keepTime
 
-	roll                      roll
-	unasked                   []mesh.Host // see askOn
-	askedOn                   time.Time
-	turns                     int
+	roll                      rollCall
 	sightedFirst, sightedLast time.Time // see believes
 	founding                  *naming.Founding
 	awaited                   commit.Fault // why a founder waits, if it does
@@ -147,7 +144,7 @@ func (d *delegate) hosts() []*contact { return d.host.post.locals[1:] }
 // presentSeat returns the seat that the site's present processes would have.
 func (d *delegate) presentSeat() Seat {
 	e := d.host
-	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, listed: e.ownFirst().ID, process: e.cfg.Process, delegate: e.post.incarnation, id: d.presentSeatID()}
+	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, listed: e.cfg.ownFirst().ID, process: e.cfg.Process, delegate: e.post.incarnation, id: d.presentSeatID()}
 	for _, c := range d.hosts() {
 		s.Hosts = append(s.Hosts, c.host)
 	}
@@ -403,7 +400,7 @@ func (d *delegate) gossip() (busy bool) {
 	} else if e.own.Opened && !e.post.claim.established {
 		e.post.askAround(e.news(), true)
 	}
-	d.askOn()
+	d.roll.askOn()
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.Watched = e.site.team, e.site.replayed, e.site.watched

@@ -18,121 +18,47 @@ import (
 // askTime is how long hosts have to answer: several tries on the longest links.
 const askTime = 3 * time.Second
 
-// roll is a founder's question to the hosts that had seats or reserves.
-type roll struct {
-	token        uint32
-	views        []panel.Stamp // that seated them
-	began, asked time.Time
-	hosts        []mesh.Host
-	idle         map[mesh.Host]bool
-}
-
-// vacant reports whether a host is known to have no seat.
-func (d *delegate) vacant(h mesh.Host) bool {
-	e := d.host
-	if c := e.post.speaker(h.Site); c != nil && !c.latest.record.exists() && (slices.Contains(c.latest.offer.Hosts, h) || slices.Contains(c.replaces, h.ID)) {
-		return true
-	}
-	return e.cfg.Given(h) || slices.Contains(e.cfg.Replaces, h) || d.roll.idle[h]
-}
-
-// callRoll asks the others now and then, and reports whether they have answered or had their time. Package naming goes on waiting for delegates.
-func (d *delegate) callRoll() bool {
-	e, p, r := d.host, d.host.post, &d.roll
-	views := d.founding.Running()
-	if r.token != p.token() || !slices.EqualFunc(r.views, views, func(s panel.Stamp, v panel.View) bool { return s.View == v.Number }) {
-		*r = roll{token: p.token(), began: p.now, idle: map[mesh.Host]bool{}}
-		for _, v := range views {
-			seated, _ := wire.Decode[record](v.State) // its delegates are waited for in any case
-			for _, hosts := range seated.holders() {
-				r.hosts = mesh.Merge(r.hosts, hosts, len(r.hosts)+len(hosts))
-			}
-			r.views = append(r.views, v.Stamp())
-		}
-	}
-	silent := slices.DeleteFunc(slices.Clone(r.hosts), d.vacant)
-	over, repeat := len(silent) == 0 || p.presence.lasted(r.began) >= askTime, p.interval(false)
-	running := func(h mesh.Host) bool { _, answered := r.idle[h]; return answered }
-	if over && !slices.ContainsFunc(silent, running) {
-		repeat = askTime // there may be hundreds
-	}
-	if p.now.Sub(r.asked) >= repeat {
-		r.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
-		for _, h := range silent {
-			p.send(h, address{asks: true}, p.scratch, nil)
-		}
-	}
-	return over
-}
-
-// noteAnswer takes in an answer to the present roll call.
-func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
-	if i := slices.Index(d.unasked, from); i >= 0 && d.host.Knows() {
-		d.unasked = slices.Delete(d.unasked, i, i+1)
-		if n.record.job != d.host.record.job && d.host.related(from, n) {
-			for _, s := range n.record.seats {
-				d.host.post.meet(s.Hosts[0])
-			}
-		}
-	}
-	if r := &d.roll; r.token == n.read && r.idle != nil {
-		r.idle[from] = !d.host.related(from, n) || n.leaving || n.failure != commit.Healthy
-	}
-}
-
 // strangers returns the cluster's hosts that this one was not given.
-func (e *Member) strangers() (hosts []mesh.Host) {
-	for site, count := range e.cfg.Cluster.Hosts() {
+func (c *Config) strangers() (hosts []mesh.Host) {
+	for site, count := range c.Cluster.Hosts() {
 		for id := range count {
 			hosts = append(hosts, mesh.Host{Site: mesh.Site(site), ID: uint16(id)})
 		}
 	}
-	return slices.DeleteFunc(hosts, e.cfg.Given)
-}
-
-// askOn has a founder ask one more of those. An older
-// founding may never have heard of this host, and the two would then never meet.
-func (d *delegate) askOn() {
-	e, p := d.host, d.host.post
-	if len(d.unasked) == 0 || !e.Knows() || p.claim.seated == 0 || p.leaving || p.now.Sub(d.askedOn) < commit.IdleRepeat {
-		return
-	}
-	d.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
-	d.turns++
-	p.send(commit.InTurn(d.unasked, d.turns), address{asks: true}, p.scratch, nil)
+	return slices.DeleteFunc(hosts, c.Given)
 }
 
 // related reports whether a notice is of this host's job: it is from a host that this one was given,
 // or the two jobs have listed the same host first at some site; and they have at every site that both list.
-func (e *Member) related(from mesh.Host, n *notice) bool {
+func (c *Config) related(own *record, from mesh.Host, n *notice) bool {
 	shared := slices.ContainsFunc(n.record.delegates, func(h mesh.Host) bool {
-		return slices.Contains(e.cfg.Firsts, h) || slices.Contains(e.record.delegates, h)
+		return slices.Contains(c.Firsts, h) || slices.Contains(own.delegates, h)
 	})
-	differs := slices.ContainsFunc(e.cfg.Firsts, func(h mesh.Host) bool {
+	differs := slices.ContainsFunc(c.Firsts, func(h mesh.Host) bool {
 		return sitesOf(n.record.delegates).Has(h.Site) && !slices.Contains(n.record.delegates, h)
 	})
-	return n.record.exists() && (e.cfg.Given(from) || shared) && !differs
+	return n.record.exists() && (c.Given(from) || shared) && !differs
 }
 
 // closing reports whether a notice is of a job that this host has left, and that has done nothing since but say that it is
 // finished. Its members may be about to close it too, and this host to be the first of the next. They would need a step to take it back.
-func (e *Member) closing(n *notice) bool {
-	last, r := e.cfg.Previous, &n.record
-	return r.job == last.Founding && !r.sites().Has(e.cfg.Self.Site) && (r.steps.Next <= last.Next || r.steps.LastFault(0).Finishes())
+func (c *Config) closing(n *notice) bool {
+	last, r := c.Previous, &n.record
+	return r.job == last.Founding && !r.sites().Has(c.Self.Site) && (r.steps.Next <= last.Next || r.steps.LastFault(0).Finishes())
 }
 
 // cameForAnother reports whether this host has come back for a job, and a notice is not of that.
-func (e *Member) cameForAnother(n *notice) bool {
-	return e.cfg.Founding != 0 && n.record.job != e.cfg.Founding
+func (c *Config) cameForAnother(n *notice) bool {
+	return c.Founding != 0 && n.record.job != c.Founding
 }
 
-func (e *Member) ownFirst() mesh.Host { return e.cfg.Firsts[e.cfg.Position()] }
+func (c *Config) ownFirst() mesh.Host { return c.Firsts[c.Position()] }
 
 // believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
 // decide, it may be left over from before a later founding, whose members get time to be heard.
 func (d *delegate) believes(n *notice) bool {
 	p := d.host.post
-	if d.founding.Quit(n.Run) || d.host.cameForAnother(n) {
+	if d.founding.Quit(n.Run) || d.host.cfg.cameForAnother(n) {
 		return false
 	}
 	if !d.hesitates() {
@@ -140,7 +66,7 @@ func (d *delegate) believes(n *notice) bool {
 	}
 	d.sightedLast = p.now
 	seat, _ := n.record.seatOf(d.host.cfg.Self.Site)
-	if n.established && d.host.closing(n) {
+	if n.established && d.host.cfg.closing(n) {
 		d.sightedFirst = p.now
 		return false
 	}
@@ -203,7 +129,7 @@ func (d *delegate) found() bool {
 	if !done || !e.learn(run, d.secretOf(whole.Seats[0].Delegate.Host), whole) {
 		return false
 	}
-	d.unasked = e.strangers()
+	d.roll.unasked = e.cfg.strangers()
 	e.views.Keeper.Inherit(d.founding)
 	return true
 }
@@ -237,7 +163,7 @@ func (d *delegate) firstRecord() (first record, words []naming.Word) {
 	var seats []Seat
 	job := e.post.settings
 	founders := d.listFounders()
-	if e.post.leaving || !d.callRoll() || d.hesitates() {
+	if e.post.leaving || !d.roll.call(d.founding.Running()) || d.hesitates() {
 		return record{}, nil
 	}
 	for _, site := range founders.Sites() {

@@ -40,7 +40,7 @@ type Config struct {
 }
 
 // Member is one host's state in a job whose members can change. It is used as a
-// Member is, and the methods that the two share mean the same.
+// fixed.Member is, and the methods that the two share mean the same.
 type Member struct {
 	commit.Calls
 	cfg      Config
@@ -120,7 +120,7 @@ const (
 	resigned           // for good: it is leaving, or has lost a host's state
 )
 
-// New returns a host that knows nothing, as New does.
+// New returns a host that knows nothing, as fixed.New does.
 func New(cfg Config, now time.Time) *Member {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultPatience
@@ -135,15 +135,15 @@ func New(cfg Config, now time.Time) *Member {
 	e := &Member{cfg: cfg, deadline: now}
 	e.Calls, e.post = commit.Calls{Act: e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, reserves: map[mesh.Host]time.Time{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
-		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.vacant)
+		e.delegate = &delegate{host: e, roll: rollCall{host: e}, reserves: map[mesh.Host]time.Time{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
+		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.roll.vacant)
 	}
 	return e
 }
 
 // Tick does whatever is due.
 func (e *Member) Tick(now time.Time) {
-	e.setTime(now)
+	e.post.setTime(now)
 	if e.failure == commit.Healthy && !e.Knows() && e.clash.Certain(now) {
 		e.failure = commit.Mixed
 	}
@@ -151,8 +151,8 @@ func (e *Member) Tick(now time.Time) {
 	}
 	e.heedFence()
 	e.callRivals()
-	e.history.Ask(now, &e.cfg.Config, e.record.job, e.informants)
-	e.missed.Ask(now, &e.cfg.Config, e.record.job, e.informants)
+	e.history.Ask(now, &e.cfg.Config, e.record.job, e.record.informants)
+	e.missed.Ask(now, &e.cfg.Config, e.record.job, e.record.informants)
 	busy := e.own.Opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -187,13 +187,6 @@ func (e *Member) Answered(now time.Time, a panel.Answer) {
 	}
 }
 
-func (e *Member) setTime(now time.Time) {
-	e.post.now = now
-	if e.cfg.Cluster.Attached() {
-		e.post.presence.note(now)
-	}
-}
-
 // Deadline returns when Tick is next due.
 func (e *Member) Deadline() time.Time { return e.deadline }
 
@@ -205,7 +198,7 @@ func (e *Member) Founding() uint64 { return e.record.job }
 
 // View identifies the present members. ok is true if this host is among them.
 func (e *Member) View() (id uint64, ok bool) {
-	return e.runID(), e.standing.seat != 0 && e.failure == commit.Healthy
+	return e.trial.runID(&e.record), e.standing.seat != 0 && e.failure == commit.Healthy
 }
 
 // Seats returns the members, by ascending site. The caller must not modify them.
@@ -430,13 +423,13 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		}
 		return nil
 	}
-	e.setTime(now)
+	e.post.setTime(now)
 	p := e.post
 	if n.contests && n.place != p.place {
 		return nil
 	}
 	ownSpare := n.contests && slices.Contains(n.replaces, e.cfg.Self.ID)
-	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.related(from, n) {
+	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.cfg.related(&e.record, from, n) {
 		if answer := Disown(b, e.cfg.ProtocolWith(from)); answer != nil { // it may still call a host that was once its spare
 			e.cfg.Send(from, answer)
 		}
@@ -449,7 +442,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.follow(n)
 	}
 	c, current := p.take(from, n)
-	if current && n.record.exists() && !e.Knows() && e.cfg.Given(from) && (n.failure == commit.Lost || e.closing(n)) {
+	if current && n.record.exists() && !e.Knows() && e.cfg.Given(from) && (n.failure == commit.Lost || e.cfg.closing(n)) {
 		e.clash.NoteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
 	}
 	rival := c != nil && c == find(p.rivals, from)
@@ -458,8 +451,8 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		e.Dismiss()
 	}
 	if answered && e.delegate != nil {
-		e.delegate.noteAnswer(from, n)
-		current = current || (!e.Knows() && e.related(from, n) && (n.place == 0 || n.established))
+		e.delegate.roll.noteAnswer(from, n)
+		current = current || (!e.Knows() && e.cfg.related(&e.record, from, n) && (n.place == 0 || n.established))
 	}
 	switch {
 	case e.failure != commit.Healthy:
@@ -522,7 +515,7 @@ func (e *Member) hear(n *notice, fromDelegate bool) {
 	case n.failure.OfSettings() && !n.vacant:
 		e.failure = n.failure
 		return
-	case fromDelegate && e.cameForAnother(n) && !n.leaving && (n.record.exists() || n.failure == commit.Lost):
+	case fromDelegate && e.cfg.cameForAnother(n) && !n.leaving && (n.record.exists() || n.failure == commit.Lost):
 		e.failure = commit.Lost
 		return
 	case n.leaving || n.failure != commit.Healthy:
@@ -590,7 +583,7 @@ func (e *Member) adopt(next record) {
 	}
 	switch id := next.runID(next.view, 0); {
 	case next.steps.Next == was.Next && id == e.record.runID(e.record.view, 0): // the same members go on with the same step
-	case next.steps.Next == was.Next && id == e.runID(): // the trial has come true
+	case next.steps.Next == was.Next && id == e.trial.runID(&e.record): // the trial has come true
 		e.trial = trial{}
 	default:
 		e.own, e.roots, e.site.watched, e.trial = commit.StepState{}, 0, false, trial{}

@@ -104,7 +104,7 @@ func (d *delegate) mendable(a *assembly) bool {
 			reserves = append(reserves, m.seat.Hosts)
 		}
 	}
-	return d.host.everyGroup(a.record.holders(), func(group int) bool {
+	return d.host.cfg.everyGroup(d.host.groups, a.record.holders(), func(group int) bool {
 		return a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0 ||
 			slices.ContainsFunc(reserves, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
@@ -114,13 +114,13 @@ func (d *delegate) mendable(a *assembly) bool {
 func (e *Member) NoteGroup(group uint32) { e.groups = max(e.groups, uint64(group)+1) }
 
 // everyGroup reports whether something is true of all. They are dealt to each site's hosts in turn, until all come round together.
-// Unless their number was given, each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
-func (e *Member) everyGroup(sites [][]mesh.Host, match func(group int) bool) bool {
-	groups := int(min(e.groups, maxDealt))
+// seen is Member.groups. Unless their number was given, each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
+func (c *Config) everyGroup(seen uint64, sites [][]mesh.Host, match func(group int) bool) bool {
+	groups := int(min(seen, maxDealt))
 	for _, hosts := range sites {
 		groups = max(groups, len(hosts))
 	}
-	for group := range min(groups, cmp.Or(e.cfg.Groups, groups)) {
+	for group := range min(groups, cmp.Or(c.Groups, groups)) {
 		if group > 0 && !slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return group%len(hosts) != 0 }) {
 			break
 		}

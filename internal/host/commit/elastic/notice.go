@@ -82,7 +82,7 @@ type news struct {
 	inReserve hostList `since:"3"` // to a delegate: see reserve.go
 
 	postscript commit.Postscript `since:"3"`
-	groups     uint64            `since:"3"` // as in Elastic
+	groups     uint64            `since:"3"` // as in Member
 
 	orphaned  bool `since:"3"` // from a delegate: see revival.go
 	abdicated bool `since:"3"` // likewise

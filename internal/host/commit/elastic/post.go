@@ -321,3 +321,10 @@ func (p *post) encode(to mesh.Host, a address, news []byte, whole *panel.View) [
 	p.wire = commit.AppendView(append(wire.Append(p.wire[:0], protocol, a), news...), protocol, whole)
 	return p.wire
 }
+
+func (p *post) setTime(now time.Time) {
+	p.now = now
+	if p.cfg.Cluster.Attached() {
+		p.presence.note(now)
+	}
+}

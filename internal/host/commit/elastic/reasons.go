@@ -6,14 +6,14 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// AwaitsReason is as for a Member.
+// AwaitsReason reports whether Outcome may yet give a better reason for a step's abort.
 func (e *Member) AwaitsReason(step uint64) bool { return e.Err() == nil && e.history.Awaits(step) }
 
-func (e *Member) informants() (hosts []mesh.Host) {
-	for _, seat := range e.record.seats {
+func (r *record) informants() (hosts []mesh.Host) {
+	for _, seat := range r.seats {
 		hosts = append(hosts, seat.Hosts[0])
 	}
-	for _, x := range e.record.exits { // one that has closed the job still answers
+	for _, x := range r.exits { // one that has closed the job still answers
 		hosts = append(hosts, x.hosts[0])
 	}
 	return hosts

@@ -48,7 +48,7 @@ func (r *revival) afterRound(idle bool) revival {
 }
 
 // mayCommit reports whether a record has seats enough.
-func (e *Member) mayCommit(r *record) bool { return len(r.seats) >= e.cfg.MinSites }
+func (c *Config) mayCommit(r *record) bool { return len(r.seats) >= c.MinSites }
 
 // lastWord returns NoneNoted if members that have all gone have left the job as this host knows it, and unread while that may be so.
 func (d *delegate) lastWord(a *assembly) commit.Testimony {
@@ -56,7 +56,7 @@ func (d *delegate) lastWord(a *assembly) commit.Testimony {
 	switch {
 	case e.record.steps.Finished() || v.Keeper.Closed() || d.revival.failed:
 		return commit.Unreadable
-	case !e.mayCommit(&e.record):
+	case !e.cfg.mayCommit(&e.record):
 		return commit.NoneNoted
 	}
 	return e.readAllNotes()
@@ -93,7 +93,7 @@ func (d *delegate) offerers() (sites [][]mesh.Host) {
 func (d *delegate) survivesWith(held func(group int) bool, offerers ...[]mesh.Host) bool {
 	e := d.host
 	sites := append(append(e.record.holders(), d.presentSeat().Hosts), offerers...)
-	return e.everyGroup(sites, func(group int) bool {
+	return e.cfg.everyGroup(e.groups, sites, func(group int) bool {
 		return held(group) || slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
 	})
 }
@@ -300,7 +300,7 @@ func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
 		}
 		d.revival.leaps = true
 		return commit.NoneNoted
-	case v.Idle || !e.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.Stamp):
+	case v.Idle || !e.cfg.mayCommit(&r) || seat.delegate == e.post.incarnation || !v.Stamp().After(e.views.Stamp):
 		return commit.NoneNoted
 	case v.Number == e.views.Stamp.View: // it has missed a move
 		return e.readAllNotes(v.Panels...)
@@ -338,7 +338,7 @@ func (d *delegate) abdicates(a *assembly) bool {
 }
 
 // inDoubt reports whether the open step may commit, for all that is known from one vote.
-func (e *Member) inDoubt(voted bool) bool { return voted && e.mayCommit(&e.record) }
+func (e *Member) inDoubt(voted bool) bool { return voted && e.cfg.mayCommit(&e.record) }
 
 // hearOfOrphanage takes in what a delegate has found, and excludes this host if the open step cannot commit with it.
 func (e *Member) hearOfOrphanage(n *notice, fromDelegate bool) {

@@ -30,11 +30,11 @@ func (r *record) runID(view uint64, aside mesh.SiteSet) uint64 {
 	return id
 }
 
-func (e *Member) runID() uint64 {
-	if e.trial.aside != 0 {
-		return e.record.runID(e.record.view+1, e.trial.aside)
+func (t trial) runID(r *record) uint64 {
+	if t.aside != 0 {
+		return r.runID(r.view+1, t.aside)
 	}
-	return e.record.runID(e.record.view, 0)
+	return r.runID(r.view, 0)
 }
 
 // Spare says which sites the open step could be run again without, at no cost to the caller.

@@ -62,6 +62,7 @@ func eachGrowth(t *testing.T, play func(s *stage, cfg JobConfig, grow func() (wa
 }
 
 func TestAddedRelaysDoNotHideARunFromALaunch(t *testing.T) {
+	t.Parallel()
 	eachGrowth(t, func(s *stage, cfg JobConfig, grow func() func()) {
 		old := s.trainAll(cfg)
 		plug, wake := s.unplugAll(old...), grow()
@@ -75,6 +76,7 @@ func TestAddedRelaysDoNotHideARunFromALaunch(t *testing.T) {
 }
 
 func TestAddedRelaysDoNotBringAReplacedRunBack(t *testing.T) {
+	t.Parallel()
 	eachGrowth(t, func(s *stage, cfg JobConfig, grow func() func()) {
 		old := s.trainAll(cfg)
 		plug := s.unplugAll(old...)
@@ -87,6 +89,7 @@ func TestAddedRelaysDoNotBringAReplacedRunBack(t *testing.T) {
 }
 
 func TestAddedRelaysServeAloneOnceTheyHaveMetTheOlder(t *testing.T) {
+	t.Parallel()
 	for sites := 1; sites <= 2; sites++ {
 		eachKind(t, sites, func(s *stage, minSites int) {
 			s.publish(1)
@@ -110,6 +113,7 @@ func TestAddedRelaysServeAloneOnceTheyHaveMetTheOlder(t *testing.T) {
 }
 
 func TestARunningJobTakesARelayThatIsAddedBesideItsDeadOnlyOne(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"a", "ab"} {
 		eachKind(t, 2, func(s *stage, minSites int) {
 			s.publish(1)

@@ -80,6 +80,7 @@ var outages = map[string]func(*lull) func(){
 }
 
 func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for name, begin := range outages {
 		t.Run(name, func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {
@@ -96,6 +97,7 @@ func TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp(t *testing.T) {
 
 // b is silent for 25 s at most. The callers come back at any time, so a may abort steps while it waits.
 func TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -114,6 +116,7 @@ func TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp(t *testing.T) {
 }
 
 func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for name, begin := range outages {
 		t.Run(name, func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {
@@ -135,6 +138,7 @@ func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
 
 // b has the state from before a's last commits, and must not go on from that.
 func TestASiteThatHadCaughtUpDoesNotReviveAnOlderState(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*lull){"restart": func(l *lull) { l.restart(&l.a1) }, "close": (*lull).closeA} {
 		t.Run(name, func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {
@@ -176,6 +180,7 @@ func closeAmid(t *testing.T, outage string) {
 }
 
 func TestAJobOutlivesALastMemberThatClosesWhileASiteThatHasCaughtUpIsSilent(t *testing.T) {
+	t.Parallel()
 	closeAmid(t, "cut")
 	closeAmid(t, "b0 paused")
 }
@@ -216,6 +221,7 @@ func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T)
 
 // b1 is in Begin when b0 dies, and so keeps its part in reserve. a0 has the other.
 func TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart(t *testing.T) {
+	t.Parallel()
 	for _, down := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
 		t.Run(fmt.Sprint("b0 is down for ", down), func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {

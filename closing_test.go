@@ -26,6 +26,7 @@ func (s *stage) unfinished(cfg JobConfig) (records int) {
 }
 
 func TestARunEndsAtTheRelaysOnceItsLastHostHasClosed(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {0, 2, 1, 3}, {1, 3, 0, 2}} {
 			onStage(t, 2, 2, func(s *stage) {
@@ -48,6 +49,7 @@ func TestARunEndsAtTheRelaysOnceItsLastHostHasClosed(t *testing.T) {
 }
 
 func TestAStepWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		onStage(t, 2, 1, func(s *stage) {
 			jobs, _ := s.joinAll(elasticAt("ab", minSites), s.boot(0, 0), s.boot(1, 0))
@@ -70,6 +72,7 @@ func TestAStepWaitsForNoDisk(t *testing.T) {
 }
 
 func TestOneBadDiskStopsNoRestartAndNoLaunch(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*stage){
 		"hung":  func(s *stage) { s.slowDisks(time.Hour, 0, 0) },
 		"full":  func(s *stage) { s.failDisks(errors.New("full"), 0, 0) },
@@ -101,6 +104,7 @@ func TestOneBadDiskStopsNoRestartAndNoLaunch(t *testing.T) {
 }
 
 func TestARelaunchWaitsForFullDisksWhileAnOldProcessMayBeAlive(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		old := s.trainAll(cfg)
@@ -117,6 +121,7 @@ func TestARelaunchWaitsForFullDisksWhileAnOldProcessMayBeAlive(t *testing.T) {
 }
 
 func TestAFixedJobOnOneSiteIsFoundThoughItsOnlyDiskWasReplaced(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 0)
 		old := s.trainAll(cfg)[0]

@@ -11,6 +11,7 @@ import (
 
 // Relays show the hosts their own view as the next one. The run's secret must outlast every process that founded it.
 func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		perform(t, 3, 1, func(s *stage) {
 			cfg := elasticAt("abc", minSites)
@@ -51,6 +52,7 @@ func TestNoHostEntersAViewThatARelayHasForged(t *testing.T) {
 
 // A warrant covers a record's view, and not the successor that it says was accepted. So only the run's secret stops this.
 func TestNoHostTakesUpASuccessorThatARelayHasAddedToATrueRecord(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		perform(t, 3, 1, func(s *stage) {
 			cfg, lies := elasticAt("abc", minSites), 0
@@ -85,6 +87,7 @@ func TestNoHostTakesUpASuccessorThatARelayHasAddedToATrueRecord(t *testing.T) {
 
 // Every answer reaches a host through one of its site's relays, which can put any relay's name to its own.
 func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
+	t.Parallel()
 	perform(t, 1, 1, func(s *stage) {
 		s.setRelays(4)
 		cfg := elasticAt("a", 0)
@@ -97,6 +100,7 @@ func TestARelayThatAnswersForTheOthersCannotHideARunFromFounders(t *testing.T) {
 }
 
 func TestAHostNamesARelayWhoseAnswersLackAWarrant(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		pupils := s.trainAll(elasticAt("ab", 0))
 		liar := panel.Address{Site: 0, Relay: s.relays[0][0].Relay}

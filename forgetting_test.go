@@ -47,6 +47,7 @@ func (s *stage) replacedUnlessWiped(sites ...mesh.Site) error {
 }
 
 func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		relays    int
 		restarted []int
@@ -66,6 +67,7 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 }
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -78,6 +80,7 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 }
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -88,6 +91,7 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -107,6 +111,7 @@ func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotte
 }
 
 func TestASoleMemberWhoseOnlyRelayRestartsWaitsForASiteThatIsDown(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
@@ -118,6 +123,7 @@ func TestASoleMemberWhoseOnlyRelayRestartsWaitsForASiteThatIsDown(t *testing.T) 
 }
 
 func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
+	t.Parallel()
 	for _, relays := range []int{2, 5} {
 		onStage(t, 1, 1, func(s *stage) {
 			s.setRelays(relays)
@@ -136,6 +142,7 @@ func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -145,6 +152,7 @@ func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) 
 }
 
 func TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -154,11 +162,13 @@ func TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, restartBesideASleeper)
 	perform(t, 1, 1, restartBesideASleeper)
 }
 
 func TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite(t *testing.T) {
+	t.Parallel()
 	perform(t, 1, 1, func(s *stage) {
 		s.bad = []panel.Address{{}}
 		restartBesideASleeper(s)
@@ -177,6 +187,7 @@ func restartBesideASleeper(s *stage) {
 }
 
 func TestASoleMemberWhoseRelayIsWipedWaitsForAVoterThatSleeps(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -189,6 +200,7 @@ func TestASoleMemberWhoseRelayIsWipedWaitsForAVoterThatSleeps(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		start := s.stopRelays(0, 1)
@@ -206,6 +218,7 @@ func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T)
 }
 
 func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -224,6 +237,7 @@ func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(5)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -235,6 +249,7 @@ func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
 }
 
 func TestAFounderNeedsEveryRelayOfASoleMemberThatMayBeAlive(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []time.Duration{0, 15 * time.Second} {
 		onStage(t, 1, 1, func(s *stage) {
 			s.setRelays(3)
@@ -269,6 +284,7 @@ func (s *stage) foundBeside(cfg JobConfig, wake func()) *pupil {
 }
 
 func TestASoleMemberNeverGoesOnBesideAnotherFounding(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("a", 1)
@@ -282,6 +298,7 @@ func TestASoleMemberNeverGoesOnBesideAnotherFounding(t *testing.T) {
 }
 
 func TestAFounderThatHearsNoRelayWhichKnowsTheLastRunWaits(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(2)
 		old := s.trainAll(elasticAt("a", 1))[0]
@@ -293,6 +310,7 @@ func TestAFounderThatHearsNoRelayWhichKnowsTheLastRunWaits(t *testing.T) {
 }
 
 func TestOneOfTwoNeverGoesOnAfterAnotherFoundingThatOnlyTheFarRelaysKnowOf(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -309,6 +327,7 @@ func TestOneOfTwoNeverGoesOnAfterAnotherFoundingThatOnlyTheFarRelaysKnowOf(t *te
 }
 
 func TestAnOldProcessOfAFixedJobIsFoundOutByAnotherSitesRelays(t *testing.T) {
+	t.Parallel()
 	for _, relaunched := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)
@@ -333,6 +352,7 @@ func TestAnOldProcessOfAFixedJobIsFoundOutByAnotherSitesRelays(t *testing.T) {
 }
 
 func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 0)
@@ -350,6 +370,7 @@ func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing
 }
 
 func TestAFixedJobOutlivesARestartBesideOnlyARelayThatKnowsTheLastRun(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("abc", 0)
@@ -366,6 +387,7 @@ func TestAFixedJobOutlivesARestartBesideOnlyARelayThatKnowsTheLastRun(t *testing
 }
 
 func TestARelayThatSleptThroughARestartServesTheNextSoleMember(t *testing.T) {
+	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)
@@ -391,6 +413,7 @@ func TestARelayThatSleptThroughARestartServesTheNextSoleMember(t *testing.T) {
 
 // What the other site sent before the old process was replaced comes late, as it does to one that was frozen.
 func TestAnOldProcessThatHearsOldNoticesLeavesItsSuccessorsMark(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -410,6 +433,7 @@ func TestAnOldProcessThatHearsOldNoticesLeavesItsSuccessorsMark(t *testing.T) {
 }
 
 func TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("abc", 2))
 		s.letRelaysMeet()
@@ -423,6 +447,7 @@ func TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown(t *testing.T) {
 }
 
 func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(*stage){
 		"the marks name it":                      func(*stage) {},
 		"a mark names a site that has forgotten": func(s *stage) { s.stopRelays(1, 0)() },
@@ -462,6 +487,7 @@ func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
 }
 
 func TestFoundersAreNotMisledByARelayThatSleptThroughASitesReturn(t *testing.T) {
+	t.Parallel()
 	for _, sameRun := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)
@@ -488,6 +514,7 @@ func TestFoundersAreNotMisledByARelayThatSleptThroughASitesReturn(t *testing.T) 
 }
 
 func TestARunFollowsOneThatEndedWithoutAHostThatHadCrashed(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("abc", 2))
 		sites[2].kill()
@@ -501,6 +528,7 @@ func TestARunFollowsOneThatEndedWithoutAHostThatHadCrashed(t *testing.T) {
 }
 
 func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before, meanwhile func(s *stage)
 		after             func(s *stage, old *pupil)
@@ -543,6 +571,7 @@ func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *te
 }
 
 func TestAFounderOfOneRelayWaitsForSomeOtherSite(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -559,6 +588,7 @@ func TestAFounderOfOneRelayWaitsForSomeOtherSite(t *testing.T) {
 }
 
 func TestASoleMemberOfOneRelayOutlivesEveryRelayInTurn(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		for range 2 {
@@ -596,6 +626,7 @@ func (s *stage) commitOnce(jobs ...*Job) {
 }
 
 func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg, hosts := elasticAt("ab", 0), []*actor{s.boot(0, 0), s.boot(1, 0)}
 		jobs, _ := s.joinAll(cfg, hosts...)
@@ -612,6 +643,7 @@ func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
 }
 
 func TestARunIsFoundedThoughAnIdleSiteKeepsAMarkFromBeforeTheLast(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		sites := s.trainAll(elasticAt("abc", 1))
@@ -629,6 +661,7 @@ func TestARunIsFoundedThoughAnIdleSiteKeepsAMarkFromBeforeTheLast(t *testing.T) 
 }
 
 func TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("ab", 1))
 		for _, p := range sites {
@@ -640,6 +673,7 @@ func TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw(t *testing.T) {
 }
 
 func TestOneOfTwoGoesOnBesideRestartedRelaysAndOneThatSleeps(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("ab", 1)
@@ -655,6 +689,7 @@ func TestOneOfTwoGoesOnBesideRestartedRelaysAndOneThatSleeps(t *testing.T) {
 
 // A rule that found out every old process would stop this job, and the next: see journal/limits.md.
 func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 0)
@@ -668,6 +703,7 @@ func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T)
 }
 
 func TestAFixedJobOutlivesARestartAlongWithAllItsRelays(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -683,6 +719,7 @@ func TestAFixedJobOutlivesARestartAlongWithAllItsRelays(t *testing.T) {
 }
 
 func TestOneOfTwoNeverGoesOnAfterAFoundingAtItsOwnSiteAlone(t *testing.T) {
+	t.Parallel()
 	for _, relays := range []int{1, 2} {
 		for _, forgotBefore := range []bool{false, true} {
 			onStage(t, 2, 1, func(s *stage) {
@@ -722,6 +759,7 @@ func (s *stage) claimLate(site mesh.Site, cfg JobConfig) {
 }
 
 func TestAFixedJobsHostOutlivesALateClaimOfAPredecessor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -754,6 +792,7 @@ func wakeTogether(s *stage, cfg JobConfig, meanwhile ...func()) (old []*pupil, c
 }
 
 func TestOldMembersThatWakeTogetherAreStoppedByTheirRelays(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"ab", "abc"} {
 		onStage(t, len(sites), 1, func(s *stage) {
 			s.setRelays(2)
@@ -765,6 +804,7 @@ func TestOldMembersThatWakeTogetherAreStoppedByTheirRelays(t *testing.T) {
 }
 
 func TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		if _, commits := wakeTogether(s, elasticAt("ab", 0)); commits > 0 {
 			s.Error("they have committed after their successors")
@@ -773,6 +813,7 @@ func TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing(t *testing.T) {
 }
 
 func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		sites := s.trainAll(elasticAt("ab", 1))
@@ -784,6 +825,7 @@ func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
 }
 
 func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyDisk(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.stopRelays(0, 0)()
@@ -792,6 +834,7 @@ func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyDisk(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.letRelaysMeet()
 		s.split(2)
@@ -804,6 +847,7 @@ func TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard(t *testing.
 }
 
 func TestASoleMemberIsToldThatItIsLostIfTheSiteThatCouldVouchIsTakenOut(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
@@ -815,6 +859,7 @@ func TestASoleMemberIsToldThatItIsLostIfTheSiteThatCouldVouchIsTakenOut(t *testi
 }
 
 func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("a", 1)
@@ -833,6 +878,7 @@ func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T
 }
 
 func TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone(t *testing.T) {
+	t.Parallel()
 	for _, relays := range []int{1, 2} {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(relays)
@@ -851,6 +897,7 @@ func TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone(t *testing.T) {
 }
 
 func TestASiteWhoseMarkWasPassedOverFoundsAndJoinsAgain(t *testing.T) {
+	t.Parallel()
 	for _, joins := range []bool{true, false} {
 		onStage(t, 2, 1, func(s *stage) {
 			for _, p := range s.trainAll(elasticAt("ab", 1)) {
@@ -870,6 +917,7 @@ func TestASiteWhoseMarkWasPassedOverFoundsAndJoinsAgain(t *testing.T) {
 }
 
 func TestARunThatFollowsACleanEndNeedsHalfOfItsRelaysThoughTheOneBeforeCrashed(t *testing.T) {
+	t.Parallel()
 	for _, joined := range []bool{false, true} {
 		t.Run(fmt.Sprint(joined), func(t *testing.T) {
 			onStage(t, 3, 1, func(s *stage) {
@@ -905,6 +953,7 @@ func TestARunThatFollowsACleanEndNeedsHalfOfItsRelaysThoughTheOneBeforeCrashed(t
 
 // The two jobs list different hosts at c, so they share only a name, and a host that has left the first.
 func TestFoundersLeaveAloneAnotherJobOfTheirName(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 2, func(s *stage) {
 		s.overlapping = true
 		sites := s.trainAll(elasticAt("abc", 1))
@@ -919,6 +968,7 @@ func TestFoundersLeaveAloneAnotherJobOfTheirName(t *testing.T) {
 }
 
 func TestOldMembersThatWakeTogetherCommitNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		if _, commits := wakeTogether(s, elasticAt("ab", 1), func() {
@@ -934,6 +984,7 @@ func TestOldMembersThatWakeTogetherCommitNothing(t *testing.T) {
 }
 
 func TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		old, _ := wakeTogether(s, elasticAt("abc", 1), func() {
@@ -945,6 +996,7 @@ func TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites(t *testing
 }
 
 func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		sites := s.trainAll(elasticAt("ab", 1))
@@ -975,6 +1027,7 @@ func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten
 }
 
 func TestASoleMemberOutlivesALateClaimOfAPredecessor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		sole := s.trainAll(cfg)[0]
@@ -986,6 +1039,7 @@ func TestASoleMemberOutlivesALateClaimOfAPredecessor(t *testing.T) {
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 0)
@@ -1010,6 +1064,7 @@ func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuc
 
 // Only plain hosts are left of the old view, so the new first hosts must find them out.
 func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 2, func(s *stage) {
 		cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
 		first, plain := s.boot(0, 0), s.boot(0, 1)

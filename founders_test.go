@@ -71,6 +71,7 @@ func found(t *testing.T, founders []founder, words string, commits uint64) {
 }
 
 func TestFoundersWithDifferentStatesAreRefused(t *testing.T) {
+	t.Parallel()
 	x, y := founder{state: "x", period: 1}, founder{state: "y", period: 1}
 	found(t, []founder{x, x, x}, "", 40)
 	found(t, []founder{x, x, {state: "y", period: 1, skips: true}}, "", 40)
@@ -81,11 +82,13 @@ func TestFoundersWithDifferentStatesAreRefused(t *testing.T) {
 }
 
 func TestAFounderThatAloneSharesNoStateIsRefused(t *testing.T) {
+	t.Parallel()
 	x := founder{state: "x", period: 1}
 	found(t, []founder{x, x, {}}, "c has shared none", 16)
 }
 
 func TestDrawnFoundersAreRefusedJustIfTheirStatesDiffer(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(24)
 	if testing.Short() {
 		seeds = 2
@@ -105,6 +108,7 @@ func TestDrawnFoundersAreRefusedJustIfTheirStatesDiffer(t *testing.T) {
 }
 
 func TestALateFounderReplaysNoStepOnAnotherState(t *testing.T) {
+	t.Parallel()
 	for _, states := range []string{"xxx", "xxy"} {
 		perform(t, 3, 2, func(s *stage) {
 			jobs, groups := s.graced()
@@ -124,6 +128,7 @@ func TestALateFounderReplaysNoStepOnAnotherState(t *testing.T) {
 }
 
 func TestASiteThatWasAwayIsToldOfTheRefusal(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		away := s.boot(2, 0)
 		jobs, groups := s.joinAll(JobConfig{MinSites: 1}, s.boot(0, 0), s.boot(1, 0), away)

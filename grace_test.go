@@ -55,6 +55,7 @@ func (c *patchCable) Send(f *wire.Frame) bool {
 }
 
 func TestAStepHasOneGraceHoweverManyCallsWait(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cable := newPatchCable(t)
 		// A site's first host could abort alone, so it is the second that is watched.

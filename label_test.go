@@ -49,6 +49,7 @@ func (s *stage) stepTogether(jobs []*Job, fill func(host int, step *Step)) Abort
 }
 
 func TestAnyTwoLabelsThatDifferStopTheCommit(t *testing.T) {
+	t.Parallel()
 	long := strings.Repeat("€", 100)
 	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
 		for odd := range jobs {
@@ -78,6 +79,7 @@ func TestAnyTwoLabelsThatDifferStopTheCommit(t *testing.T) {
 }
 
 func TestAPurposeIsNeverTakenForALabel(t *testing.T) {
+	t.Parallel()
 	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
 		got := s.stepTogether(jobs, func(i int, step *Step) {
 			if i == 1 {
@@ -93,6 +95,7 @@ func TestAPurposeIsNeverTakenForALabel(t *testing.T) {
 }
 
 func TestLabelsOutlastAChangeOfMembers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		jobs, _ := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
 		time.AfterFunc(time.Second, jobs[2].Withdraw)
@@ -103,6 +106,7 @@ func TestLabelsOutlastAChangeOfMembers(t *testing.T) {
 }
 
 func TestAReplayNeedsTheMembersLabel(t *testing.T) {
+	t.Parallel()
 	for label, want := range map[string]error{"theirs": nil, "another": ErrExcluded} {
 		onStage(t, 3, 1, func(s *stage) {
 			jobs, groups := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
@@ -132,6 +136,7 @@ func TestAReplayNeedsTheMembersLabel(t *testing.T) {
 }
 
 func TestACallersCauseReachesEveryHost(t *testing.T) {
+	t.Parallel()
 	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
 		for _, cause := range []Cause{Left, Paused, Ended, Announced, Requested, Mislabelled, Restarted} {
 			got := s.stepTogether(jobs, func(i int, step *Step) {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAJobOf32768RanksTakesAStep(t *testing.T) {
+	t.Parallel()
 	const hosts, ranksPerHost = 16, 1024
 	onStage(t, 2, hosts, func(s *stage) {
 		var endpoints []*actor

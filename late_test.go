@@ -10,6 +10,7 @@ import (
 )
 
 func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
+	t.Parallel()
 	t.Run("before its first operation", func(t *testing.T) { missOneDeadline(t, false) })
 	t.Run("amid the step", func(t *testing.T) { missOneDeadline(t, true) })
 }
@@ -61,6 +62,7 @@ func missOneDeadline(t *testing.T, amid bool) {
 }
 
 func TestADeadlineNamesTheSiteThatHasBegunAndComputesTooLong(t *testing.T) {
+	t.Parallel()
 	for late := range 8 {
 		onStage(t, 4, 2, func(s *stage) {
 			var actors []*actor
@@ -87,6 +89,7 @@ func TestADeadlineNamesTheSiteThatHasBegunAndComputesTooLong(t *testing.T) {
 }
 
 func TestAHostThatHearsLateOfItsLatenessTakesNoSecondSiteAway(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		actors := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1)}
 		jobs, groups := s.joinAll(JobConfig{MinSites: 1, ExcludeLate: true, Patience: time.Minute}, actors...)
@@ -108,6 +111,7 @@ func TestAHostThatHearsLateOfItsLatenessTakesNoSecondSiteAway(t *testing.T) {
 
 // Only the first site's first host can put the restarted relays on the panel, so every other site waits for it.
 func TestAnAbortJustAfterEveryRelayHasRestartedNamesTheHostThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	for _, cfg := range []JobConfig{{}, {MinSites: 3, Patience: time.Minute}} {
 		for deadline := 500 * time.Millisecond; deadline < 4*time.Second; deadline += 500 * time.Millisecond {
 			perform(t, 3, 1, func(s *stage) {

@@ -257,6 +257,7 @@ func (s *stage) launchFor(d time.Duration, cfg JobConfig) {
 // A frozen run is launched again while one relay lies, and others are away. It then wakes, and hears the liar and those others.
 // The launch may wait until the lies stop. Only a run on one site, or in a cluster of three relays, is spared a relay that denies: see journal/limits.md.
 func TestDrawnLiesOfOneRelayHideNoRun(t *testing.T) {
+	t.Parallel()
 	count := *forkSeeds / 2
 	if testing.Short() {
 		count = uint64(lies)
@@ -316,6 +317,7 @@ func (l *launcher) playLies(tells []lie) {
 
 // The kind goes with a view's warrant to other relays, and later founders go by it.
 func TestAFenceHasTheKindOfItsRunAndNotOfItsFounders(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		perform(t, 2, 1, func(s *stage) {
 			s.unplugAll(s.trainAll(elasticAt("ab", minSites))...)
@@ -332,6 +334,7 @@ func TestAFenceHasTheKindOfItsRunAndNotOfItsFounders(t *testing.T) {
 }
 
 func TestARelayCannotHideThatOthersHaveANewerClusterFile(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		s.setRelays(4)
 		s.publish(2)

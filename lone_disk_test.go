@@ -51,6 +51,7 @@ func (s *stage) tryLaunch(cfg JobConfig) (began bool) {
 }
 
 func TestAReplacedProcessCommitsNothingBesideTheClustersOnlyRelayWhoseDiskIsEmpty(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 1, func(s *stage, minSites int) {
 		cfg := elasticAt("a", minSites)
 		old := s.trainAll(cfg)[0]
@@ -62,6 +63,7 @@ func TestAReplacedProcessCommitsNothingBesideTheClustersOnlyRelayWhoseDiskIsEmpt
 }
 
 func TestAReplacedProcessOnOneSiteWaitsForARelayThatWouldKnow(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range spoilers {
 		for _, c := range []struct{ sites, relays int }{{1, 2}, {1, 3}, {2, 1}, {2, 2}} {
 			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
@@ -85,6 +87,7 @@ func TestAReplacedProcessOnOneSiteWaitsForARelayThatWouldKnow(t *testing.T) {
 
 // Promise 3: while all its hosts run, a job needs only one relay at each site of the cluster.
 func TestAJobOutlivesARestartBesideRelaysThatDie(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"a", "ab"} {
 		eachKind(t, 2, func(s *stage, minSites int) {
 			s.setRelays(2)
@@ -99,6 +102,7 @@ func TestAJobOutlivesARestartBesideRelaysThatDie(t *testing.T) {
 }
 
 func TestAJobOnOneSiteThatHearsOnlyARestartedRelayNamesTheSilentOne(t *testing.T) {
+	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		eachKind(t, 1, func(s *stage, minSites int) {
 			s.setRelays(2)
@@ -119,6 +123,7 @@ func TestAJobOnOneSiteThatHearsOnlyARestartedRelayNamesTheSilentOne(t *testing.T
 
 // The other site's relays miss the launch, or cannot save its fence, and are all that is left to ask.
 func TestAReplacedProcessOnOneSiteIsNotVouchedForByRelaysThatMissedItsEnd(t *testing.T) {
+	t.Parallel()
 	for name, miss := range map[string]func(*stage) (mend func()){
 		"they slept": func(s *stage) func() { return s.silenceRelays(1) },
 		"their disks were full": func(s *stage) func() {
@@ -148,6 +153,7 @@ func TestAReplacedProcessOnOneSiteIsNotVouchedForByRelaysThatMissedItsEnd(t *tes
 }
 
 func TestOldProcessesCommitNothingBetweenABadDiskAndRelaysThatSlept(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range spoilers {
 		for _, sites := range []string{"ab", "abc"} {
 			t.Run(name, func(t *testing.T) {
@@ -173,6 +179,7 @@ func TestOldProcessesCommitNothingBetweenABadDiskAndRelaysThatSlept(t *testing.T
 }
 
 func TestOneOfTwoDoesNotGoOnBetweenAnEmptyDiskAndASiteThatSlept(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		old := s.trainAll(elasticAt("ab", 1))
 		plug := old[0].unplug()
@@ -191,6 +198,7 @@ func TestOneOfTwoDoesNotGoOnBetweenAnEmptyDiskAndASiteThatSlept(t *testing.T) {
 }
 
 func TestAJobOnOneSiteOutlivesAllButOneOfItsRelaysAndThatOnesDisk(t *testing.T) {
+	t.Parallel()
 	for relays := 1; relays <= 3; relays++ {
 		eachKind(t, 3, func(s *stage, minSites int) {
 			s.setRelays(relays)
@@ -203,6 +211,7 @@ func TestAJobOnOneSiteOutlivesAllButOneOfItsRelaysAndThatOnesDisk(t *testing.T) 
 }
 
 func TestAJobOnOneSiteOutlivesEveryVoterBesideARelayThatHasRunThroughout(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 1, func(s *stage, minSites int) {
 		s.setRelays(6)
 		p := s.trainAll(elasticAt("a", minSites))[0]
@@ -212,6 +221,7 @@ func TestAJobOnOneSiteOutlivesEveryVoterBesideARelayThatHasRunThroughout(t *test
 }
 
 func TestAFixedJobOnOneSiteOutlivesEveryDiskOfTheCluster(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		p := s.trainAll(elasticAt("a", 0))[0]
 		s.emptyDisks(0)
@@ -221,6 +231,7 @@ func TestAFixedJobOnOneSiteOutlivesEveryDiskOfTheCluster(t *testing.T) {
 }
 
 func TestAJobOnOneSiteOutlivesAnyOneDiskOfItsSite(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 1, func(s *stage, minSites int) {
 		s.setRelays(2)
 		p := s.trainAll(elasticAt("a", minSites))[0]

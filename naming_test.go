@@ -12,6 +12,7 @@ import (
 )
 
 func TestARunThatListsAnotherHostAtOneSiteIsAnotherJob(t *testing.T) {
+	t.Parallel()
 	for _, mended := range []bool{false, true} {
 		onStage(t, 2, 3, func(s *stage) {
 			cfg := elasticAt("ab", 1)
@@ -37,6 +38,7 @@ func TestARunThatListsAnotherHostAtOneSiteIsAnotherJob(t *testing.T) {
 
 // The site that closes late takes a step meanwhile.
 func TestASiteThatJoinsAJobWhichThenEndsIsTold(t *testing.T) {
+	t.Parallel()
 	for _, finishes := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			a, b, cfg := s.boot(0, 0), s.boot(1, 0), elasticAt("ab", 1)
@@ -66,6 +68,7 @@ func TestASiteThatJoinsAJobWhichThenEndsIsTold(t *testing.T) {
 }
 
 func TestAskingMeanwhileDoesNotMakeAnOldStateNew(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		_, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
@@ -87,6 +90,7 @@ func TestAskingMeanwhileDoesNotMakeAnOldStateNew(t *testing.T) {
 }
 
 func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
@@ -112,6 +116,7 @@ func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
 }
 
 func TestAStateIsNotDatedByASealedStepThatItsCallerHasYetToHearOf(t *testing.T) {
+	t.Parallel()
 	for _, asks := range []bool{true, false} {
 		onStage(t, 2, 1, func(s *stage) {
 			jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
@@ -145,6 +150,7 @@ func TestAStateIsNotDatedByASealedStepThatItsCallerHasYetToHearOf(t *testing.T) 
 }
 
 func TestAStateIsNotDatedByAnUnheardStepThoughTheNextHasBegun(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
@@ -177,6 +183,7 @@ func TestAStateIsNotDatedByAnUnheardStepThoughTheNextHasBegun(t *testing.T) {
 
 // One hears of the end only from the other.
 func TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished(t *testing.T) {
+	t.Parallel()
 	onStage(t, 5, 1, func(s *stage) {
 		cfg := elasticAt("abcde", 2)
 		late := []*pupil{s.train(0, 0, cfg), s.train(1, 0, cfg)}
@@ -202,6 +209,7 @@ func TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished(t *testing.T) {
 }
 
 func TestHostsThatWereGivenOtherSettingsDoNotJoin(t *testing.T) {
+	t.Parallel()
 	for name, other := range map[string]JobConfig{
 		"a fixed job's patience": {Patience: time.Minute},
 		"patience":               {MinSites: 2, Patience: time.Minute},
@@ -220,6 +228,7 @@ func TestHostsThatWereGivenOtherSettingsDoNotJoin(t *testing.T) {
 }
 
 func TestFoundersForgetTheLongerListOfOneThatHasDied(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abc", 1)
 		a, b, c := s.train(0, 0, cfg), s.train(1, 0, cfg), s.train(2, 0, elasticAt("abcd", 1))
@@ -230,6 +239,7 @@ func TestFoundersForgetTheLongerListOfOneThatHasDied(t *testing.T) {
 }
 
 func TestAHostThatOutlivesItsDelegateAndItsRunIsNotToldThatItWasReplaced(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
 		other, plain := s.train(0, 1, cfg), s.train(1, 1, cfg)
@@ -247,6 +257,7 @@ func TestAHostThatOutlivesItsDelegateAndItsRunIsNotToldThatItWasReplaced(t *test
 }
 
 func TestALaunchThatSleptInJoinLeavesItsSuccessorAloneWhileThatRuns(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		for _, runs := range []bool{true, false} {
 			onStage(t, 1, 1, func(s *stage) {
@@ -268,6 +279,7 @@ func TestALaunchThatSleptInJoinLeavesItsSuccessorAloneWhileThatRuns(t *testing.T
 }
 
 func TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther(t *testing.T) {
+	t.Parallel()
 	for _, closed := range []bool{false, true} {
 		for _, relaunched := range []bool{!closed, true} {
 			onStage(t, 3, 2, func(s *stage) {
@@ -303,6 +315,7 @@ func TestAHostThatComesBackForAJobWhichHasEndedIsToldAndFoundsNoOther(t *testing
 
 // The old process at b still checks at a's relay, but is no rival of a's new host.
 func TestALaunchThatBeginsBeforeItsRelayIsNotTakenForAReplacedOne(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		old := s.trainAll(elasticAt("ab", 0))
 		start := s.stopRelays(0)
@@ -317,6 +330,7 @@ func TestALaunchThatBeginsBeforeItsRelayIsNotTakenForAReplacedOne(t *testing.T) 
 }
 
 func TestAJobOutlivesARestartWhileOnlyOneSiteHasHeardOfItsNewRelays(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 3, func(s *stage, minSites int) {
 		s.setRelays(6)
 		var pupils []*pupil
@@ -338,6 +352,7 @@ func TestAJobOutlivesARestartWhileOnlyOneSiteHasHeardOfItsNewRelays(t *testing.T
 }
 
 func TestEveryFounderNamesTheRelaysThatOneWaitsFor(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 2, func(s *stage, minSites int) {
 		s.setRelays(4)
 		s.stopRelays(1, 2, 3)
@@ -346,6 +361,7 @@ func TestEveryFounderNamesTheRelaysThatOneWaitsFor(t *testing.T) {
 }
 
 func TestAHostThatComesBackBesideNewDisksWaitsForTheSitesThatMayRunItsJob(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("abc", 2)

@@ -74,6 +74,7 @@ func (s *stage) next(from *Subscription) uint64 {
 }
 
 func TestSubscribersGetWholeVersionsAndEndWithTheLatest(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		const versions = 12
 		a, b, c := s.bootForObjects(0), s.bootForObjects(1), s.bootForObjects(2)
@@ -132,6 +133,7 @@ func (c *counted) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		a, b := s.bootForObjects(0), s.bootForObjects(1)
 		from := b.Subscribe(Addr{Site: "a"}, "weights")
@@ -168,6 +170,7 @@ func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing
 }
 
 func TestAPublishedFileThatChangesIsAnError(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		a, b, folder := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"f": "old"})
 		f, err := os.Open(folder + "/f")
@@ -236,6 +239,7 @@ func (e eventful) Open(name string) (fs.File, error) {
 }
 
 func TestAFolderIsCopiedToEveryTargetThatCanTakeIt(t *testing.T) {
+	t.Parallel()
 	perform(t, 6, 1, func(s *stage) {
 		sent := files{"run/big": string(noise(1, 1e6)), "run/deep/er/empty": "", "run/na me é": "x"}
 		for i := range 20 {
@@ -263,6 +267,7 @@ func TestAFolderIsCopiedToEveryTargetThatCanTakeIt(t *testing.T) {
 }
 
 func TestACopyStaysWithinTheOfferedFolder(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		a, source, outer := s.bootForObjects(0), os.DirFS(s.folderOf(files{"f": "new"})), s.folderOf(files{"in/d/x": "", "out/f": "old"})
 		s.succeeds(errors.Join(os.Symlink("../out", outer+"/in/link"), os.Symlink("../out/f", outer+"/in/f")))
@@ -279,6 +284,7 @@ func TestACopyStaysWithinTheOfferedFolder(t *testing.T) {
 }
 
 func TestAFileThatChangesMeanwhileLeavesTheOldOneInPlace(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		a, source, in := s.bootForObjects(0), s.folderOf(files{"f": string(noise(1, 3e6))}), s.folderOf(files{"f": "old"})
 		s.offering(1, in)
@@ -293,6 +299,7 @@ func TestAFileThatChangesMeanwhileLeavesTheOldOneInPlace(t *testing.T) {
 }
 
 func TestAFileThatChangesThroughAMappingIsNotCopiedTorn(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		const size = 3e6
 		source := s.folderOf(files{"f": string(noise(1, size))})
@@ -309,6 +316,7 @@ func TestAFileThatChangesThroughAMappingIsNotCopiedTorn(t *testing.T) {
 }
 
 func TestACopyGoesOnAfterEitherEndRestarts(t *testing.T) {
+	t.Parallel()
 	for victim := range 2 {
 		perform(t, 2, 1, func(s *stage) {
 			sent := files{"f": string(noise(1, 6e6))}

@@ -10,6 +10,7 @@ import (
 
 // Only another site's relay has it, behind many that count as many commits.
 func TestAHostInDoubtFindsAWillThatNoRowShowsAnyMore(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 3, func(s *stage, minSites int) {
 		hosts := []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0)}
 		jobs, _ := s.joinAll(JobConfig{MinSites: minSites, Patience: time.Hour}, hosts...)

@@ -49,6 +49,7 @@ func apart(h mesh.Host) func(from, to mesh.Host) bool {
 }
 
 func TestNoStepBeginsUntilADoubtIsResolved(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 2, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1))
 		first := make(chan error)
@@ -73,6 +74,7 @@ func TestNoStepBeginsUntilADoubtIsResolved(t *testing.T) {
 }
 
 func TestAResultThatChangesAfterTheVoteIsNotHandedOver(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0))
 		var steps [2]*Step
@@ -103,6 +105,7 @@ func TestAResultThatChangesAfterTheVoteIsNotHandedOver(t *testing.T) {
 }
 
 func TestAHostThatIsCutOffAsTheJobFormsSeesEveryAbort(t *testing.T) {
+	t.Parallel()
 	for cutAt := 1005 * time.Millisecond; cutAt < 2*time.Second && !t.Failed(); cutAt += 20 * time.Millisecond {
 		onStage(t, 3, 1, func(s *stage) {
 			s.far = mesh.SetOf(2)
@@ -127,6 +130,7 @@ func TestAHostThatIsCutOffAsTheJobFormsSeesEveryAbort(t *testing.T) {
 }
 
 func TestClosingLeavesNobodyInDoubt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sites         int
 		begins, exits bool
@@ -164,6 +168,7 @@ func TestClosingLeavesNobodyInDoubt(t *testing.T) {
 }
 
 func TestAnyHostOfAClosedJobTellsItsOutcome(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 1} {
 		onStage(t, 3, 2, func(s *stage) {
 			actors := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(2, 0)}
@@ -201,6 +206,7 @@ func catchingUp(s *stage) (jobs []*Job, groups []*Group, late *Job) {
 }
 
 func TestAReplayGivesWhatCommittedThoughTheBufferWasReused(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		jobs, groups, late := catchingUp(s)
 		ctx, dst := s.Context(), []int64{0}
@@ -225,6 +231,7 @@ func TestAReplayGivesWhatCommittedThoughTheBufferWasReused(t *testing.T) {
 }
 
 func TestAReplayedResultThatChangesIsNotHandedOver(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		jobs, groups, late := catchingUp(s)
 		ctx, dst := s.Context(), make([]byte, 8)
@@ -262,6 +269,7 @@ func TestResultsAreNotCopiedAtTheCommit(t *testing.T) {
 }
 
 func TestADeadMemberDoesNotKeepItsShareOfTheMajority(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		cfg := elasticAt("abc", 3)
 		sites := s.trainAll(cfg)
@@ -276,6 +284,7 @@ func TestADeadMemberDoesNotKeepItsShareOfTheMajority(t *testing.T) {
 }
 
 func TestANewSiteTakesTheSeatOfOneThatLeftTheCluster(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("abc", 3))
 		sites[2].kill()
@@ -289,6 +298,7 @@ func TestANewSiteTakesTheSeatOfOneThatLeftTheCluster(t *testing.T) {
 }
 
 func TestAFetchOfAStateThatIsNoLongerKeptIsGivenUp(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		const stateSize = 32 << 20
 		cfg := elasticAt("abcd", 3)
@@ -322,6 +332,7 @@ func TestAFetchOfAStateThatIsNoLongerKeptIsGivenUp(t *testing.T) {
 }
 
 func TestAJobThatWasJoinedAnewStillTellsItsOutcome(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 1} {
 		onStage(t, 3, 1, func(s *stage) {
 			actors, cfg := []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0)}, elasticAt("abc", minSites)
@@ -342,6 +353,7 @@ func TestAJobThatWasJoinedAnewStillTellsItsOutcome(t *testing.T) {
 }
 
 func TestAStateThatIsSharedLateIsNotTakenForALaterOne(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
@@ -369,6 +381,7 @@ func TestAStateThatIsSharedLateIsNotTakenForALaterOne(t *testing.T) {
 }
 
 func TestASiteThatIsOverrunAgainAndAgainIsTold(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		a := s.boot(0, 0)
 		a.driver.Do(func(time.Time) { a.core.Collectives.LimitResults(2000) })
@@ -388,6 +401,7 @@ func TestASiteThatIsOverrunAgainAndAgainIsTold(t *testing.T) {
 }
 
 func TestAHostThatAbortsWithoutItsFirstHostSeesEveryAbort(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 2, func(s *stage) {
 		jobs, _ := s.joinAll(JobConfig{Patience: 2 * time.Second}, s.boot(0, 0), s.boot(0, 1))
 		s.drop(apart(hostOf(0, 1)))
@@ -408,6 +422,7 @@ func TestAHostThatAbortsWithoutItsFirstHostSeesEveryAbort(t *testing.T) {
 }
 
 func TestAWillIsLeftForAHostWhoseFirstHostHasCrashed(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1), s.boot(2, 0), s.boot(2, 1)}
 		jobs, _ := s.joinAll(JobConfig{MinSites: 2, Patience: time.Hour}, hosts...)
@@ -433,6 +448,7 @@ func TestAWillIsLeftForAHostWhoseFirstHostHasCrashed(t *testing.T) {
 }
 
 func TestAResultThatChangesDuringADoubtIsNotHandedOver(t *testing.T) {
+	t.Parallel()
 	perform(t, 1, 2, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1))
 		step, _ := jobs[1].Begin(s.Context())
@@ -452,6 +468,7 @@ func TestAResultThatChangesDuringADoubtIsNotHandedOver(t *testing.T) {
 
 // Only the next view tells a/1 of the commit, and the new b/1 hears of that view first.
 func TestAFetchWaitsForAPeerThatHasYetToHearOfTheCommit(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 2, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1))
 		var steps [4]*Step
@@ -480,6 +497,7 @@ func TestAFetchWaitsForAPeerThatHasYetToHearOfTheCommit(t *testing.T) {
 }
 
 func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		jobs, _ := s.joinAll(elasticAt("ab", 1), s.boot(0, 0), s.boot(1, 0))
 		first, second := s.enter(jobs[0]), s.enter(jobs[1])
@@ -496,6 +514,7 @@ func TestAHostThatWithdrawsAfterItsVoteIsToldOfTheCommit(t *testing.T) {
 }
 
 func TestAHostThatCatchesUpAroundItsVoteIsToldTheTrueOutcome(t *testing.T) {
+	t.Parallel()
 	commits := 0
 	for after := time.Duration(0); after < 1500*time.Millisecond; after += 100 * time.Millisecond {
 		perform(t, 2, 1, func(s *stage) {
@@ -542,6 +561,7 @@ func TestAHostThatCatchesUpAroundItsVoteIsToldTheTrueOutcome(t *testing.T) {
 }
 
 func TestAStateHasItsTrueDateThoughAnEarlierStepIsResolvedAfterIt(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		jobs, groups := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
 		step := s.enter(jobs[2])
@@ -575,6 +595,7 @@ func TestAStateHasItsTrueDateThoughAnEarlierStepIsResolvedAfterIt(t *testing.T) 
 }
 
 func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 2} {
 		perform(t, 3, 1, func(s *stage) {
 			jobs, groups := s.joinAll(elasticAt("abc", minSites), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
@@ -605,6 +626,7 @@ func TestAHostInDoubtIsToldOfTheCommitThoughItHearsOfARelaunchFirst(t *testing.T
 }
 
 func TestASurvivorThatHasVotedOutlivesTheRestartOfMostFirstHosts(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) { s.restartMostFirstHosts(JobConfig{}, func(mesh.Site) {}) })
 }
 

@@ -8,6 +8,7 @@ import (
 
 // A will has no reason. So a host that left one, while its site's first host stayed, could show a pause as a plain abort.
 func TestEveryHostThatShutsAJobDownStaysUntilOtherSitesHaveTheReason(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		jobs, _ := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1))
 		var steps []*Step

@@ -36,6 +36,7 @@ func (s *stage) openStream() (writer, reader *actor, near, far *Conn) {
 
 // The way back fails as the last bytes leave, and the reader ends as soon as it has them.
 func TestAWriterWhoseReaderHadAllReportsNoLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			draw := rand.New(rand.NewPCG(seed, 0))
@@ -73,6 +74,7 @@ func TestAWriterWhoseReaderHadAllReportsNoLoss(t *testing.T) {
 }
 
 func TestBytesThatTheReaderNeverHadAreReportedAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		writer, reader, near, _ := s.openStream()
 		s.split(1)
@@ -88,6 +90,7 @@ func TestBytesThatTheReaderNeverHadAreReportedAfterAnOutage(t *testing.T) {
 }
 
 func TestAReaderStaysOnlyForAWriterThatMayBeWaiting(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		closed, replaced bool
 		most             time.Duration
@@ -119,6 +122,7 @@ func TestAReaderStaysOnlyForAWriterThatMayBeWaiting(t *testing.T) {
 
 // Its relay restarts before it has told of the writer's end. One that lives is back within some seconds, and is then waited for.
 func TestAReaderDoesNotStayForAWriterThatItsRelaysNoLongerList(t *testing.T) {
+	t.Parallel()
 	listsFrom := func(back time.Duration) func(*mesh.Row, time.Duration) {
 		return func(row *mesh.Row, at time.Duration) {
 			if at >= back {

@@ -30,6 +30,7 @@ func (j *Job) statuses() []mesh.JobStatus {
 }
 
 func TestEachStepIsCountedOnceWhetherOrNotItsCallerAsks(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, _ := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0))
 		s.stepTogether(jobs, func(_ int, step *Step) { step.Commit(s.Context()); step.Resolve(s.Context()) })
@@ -58,6 +59,7 @@ func TestEachStepIsCountedOnceWhetherOrNotItsCallerAsks(t *testing.T) {
 }
 
 func TestALateSiteIsChargedWithItsLatenessAtEveryHost(t *testing.T) {
+	t.Parallel()
 	for _, cfg := range []JobConfig{{}, {Schedule: Ring}, {Schedule: Trees, MinSites: 2}} {
 		onStage(t, 4, 2, func(s *stage) {
 			var actors []*actor
@@ -109,6 +111,7 @@ func (s *stepRecord) waitedFor(a mesh.Awaited) time.Duration {
 }
 
 func TestTheCallersOwnTimeIsNotSyncTime(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0))
 		s.stepTogether(jobs, func(i int, step *Step) {
@@ -131,6 +134,7 @@ func TestTheCallersOwnTimeIsNotSyncTime(t *testing.T) {
 }
 
 func TestCountersStayBoundedAsJobsComeAndGo(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		host := s.boot(0, 0)
 		run := func(name string) *Job {
@@ -154,6 +158,7 @@ func TestCountersStayBoundedAsJobsComeAndGo(t *testing.T) {
 }
 
 func TestAHostReportsAJobUnlessABetterPlacedOneDoes(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, _ := s.joinAll(JobConfig{Name: "run"}, s.boot(0, 0), s.boot(1, 0))
 		show := func(from, to int) {

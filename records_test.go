@@ -10,6 +10,7 @@ import (
 )
 
 func TestNewJobsDoNotWaitForASiteThatHadOnlyOthers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 2, func(s *stage) {
 		s.overlapping = true // they are different jobs
 		trainMany := func(count, host int, prefix, sites string) {
@@ -34,6 +35,7 @@ func TestNewJobsDoNotWaitForASiteThatHadOnlyOthers(t *testing.T) {
 }
 
 func TestAHungDiskAtASitesOnlyRelayStopsNoJob(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 3} {
 		onStage(t, 3, 1, func(s *stage) {
 			cfg := elasticAt("abc", minSites)
@@ -46,6 +48,7 @@ func TestAHungDiskAtASitesOnlyRelayStopsNoJob(t *testing.T) {
 }
 
 func TestDisksThatAreReplacedInTurnKeepASleepingRun(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][3]int{{2, 1, 0}, {3, 1, 0}, {3, 1, 1}, {2, 2, 0}} {
 		t.Run(fmt.Sprint("sites, relays, MinSites ", c), func(t *testing.T) {
 			perform(t, c[0], 1, func(s *stage) {
@@ -71,6 +74,7 @@ func TestDisksThatAreReplacedInTurnKeepASleepingRun(t *testing.T) {
 }
 
 func TestARelayThatSleptThroughARelaunchLearnsOfIt(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		t.Run(fmt.Sprint(minSites), func(t *testing.T) {
 			perform(t, 3, 1, func(s *stage) {

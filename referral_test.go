@@ -19,6 +19,7 @@ func (s *stage) seclude(site mesh.Site, ids ...int) {
 }
 
 func TestRelaysThatOnlyTheirOwnSiteReachesStopNothing(t *testing.T) {
+	t.Parallel()
 	for _, early := range []bool{false, true} {
 		eachKind(t, 2, func(s *stage, minSites int) {
 			s.setRelays(4)
@@ -42,6 +43,7 @@ func TestRelaysThatOnlyTheirOwnSiteReachesStopNothing(t *testing.T) {
 }
 
 func TestASoleMemberAsksItsVouchersThroughTheSiteThatReturns(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		s.setRelays(4)
 		cfg := elasticAt("ab", 1)
@@ -79,6 +81,7 @@ func (s *stage) storedRevision(cfg JobConfig) uint32 {
 }
 
 func TestAJobTakesARelayThatItsFirstHostsFileLacks(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 2, func(s *stage, minSites int) {
 		s.publish(1)
 		cfg := elasticAt("ab", minSites)
@@ -98,6 +101,7 @@ func TestAJobTakesARelayThatItsFirstHostsFileLacks(t *testing.T) {
 }
 
 func TestASiteReturnsWithARelayThatNoMembersFileHas(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		s.publish(1)
 		cfg := elasticAt("abc", 2)
@@ -110,6 +114,7 @@ func TestASiteReturnsWithARelayThatNoMembersFileHas(t *testing.T) {
 }
 
 func TestARelaunchNeedsNoNewerFileThatListsTheSameRelays(t *testing.T) {
+	t.Parallel()
 	for behind := range mesh.Site(2) {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {
 			eachKind(t, 2, func(s *stage, minSites int) {
@@ -123,6 +128,7 @@ func TestARelaunchNeedsNoNewerFileThatListsTheSameRelays(t *testing.T) {
 }
 
 func TestASurvivorReadsTheNotesOfRelaysThatOnlyTheirOwnSiteReaches(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		s.restartMostFirstHosts(elasticAt("abc", 2), func(site mesh.Site) { s.seclude(site, 1) })

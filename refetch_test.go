@@ -10,6 +10,7 @@ import (
 
 // No step ends while a job is revived, so nothing but the refusal itself can make a host fetch again.
 func TestAFetchThatIsRefusedAmidARevivalIsTriedAgain(t *testing.T) {
+	t.Parallel()
 	for after := 1050 * time.Millisecond; after <= 1250*time.Millisecond; after += 25 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			perform(t, 2, 2, func(s *stage) {

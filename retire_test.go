@@ -9,6 +9,7 @@ import (
 
 // Its first host goes on hearing it, and so gets a verdict that it has yet to hear.
 func TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour(t *testing.T) {
+	t.Parallel()
 	for _, verdict := range []string{"a commit", "a state"} {
 		onStage(t, 2, 2, func(s *stage) {
 			cfg := elasticAt("ab", 1)
@@ -37,6 +38,7 @@ func TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour(t *testing.T) {
 }
 
 func TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing(t *testing.T) {
+	t.Parallel()
 	for patience := time.Millisecond; patience < 200*time.Millisecond; patience += 10 * time.Millisecond {
 		onStage(t, 2, 2, func(s *stage) {
 			hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1)}
@@ -65,6 +67,7 @@ func TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing(t *testing.T) {
 }
 
 func TestAHostWhoseFirstHasCrashedLeavesAWillForASiteThatIsAway(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 2} {
 		onStage(t, 3, 2, func(s *stage) {
 			hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1), s.boot(2, 0), s.boot(2, 1)}

@@ -10,6 +10,7 @@ import (
 
 // The first site's input is beyond the range of float32, and the others bring the sum back within it.
 func TestAScaledInputCountsItsTimes(t *testing.T) {
+	t.Parallel()
 	int8s, _ := ParseCodec("int8")
 	inputs, shifts := []float32{0x1p127, -0x1p127, -0x1p127}, []uint8{2, 1, 0}
 	for _, cfg := range []JobConfig{{}, {Reproducible: true}, {MinSites: 2}, {Codec: int8s, ErrorFeedback: true}} {
@@ -34,6 +35,7 @@ func TestAScaledInputCountsItsTimes(t *testing.T) {
 }
 
 func TestOnlyASumOfFloatsIsScaled(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, _ := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0))
 		for _, call := range []struct {

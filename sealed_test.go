@@ -47,6 +47,7 @@ func (s *stage) stepsWithALateSite(groups []*Group) {
 
 // The fault comes before the promises, between those and the seals, or while a successor is being accepted.
 func TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*stage, mesh.Site){
 		"dead":  func(s *stage, site mesh.Site) { s.stopRelays(site, 1, 2) },
 		"empty": func(s *stage, site mesh.Site) { s.emptyDisks(site, 1, 2) },
@@ -69,6 +70,7 @@ func TestRelaysThatFailAsALateSiteIsLeftOutOnlyDelayTheJob(t *testing.T) {
 }
 
 func TestDisksThatFillWhileALateSiteReplaysStopNoStep(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		_, _, groups := s.gracedFirsts()
 		ctx := s.within(2 * time.Minute)
@@ -96,6 +98,7 @@ func TestDisksThatFillJustAfterTheSealsStopNoStep(t *testing.T) {
 }
 
 func TestASiteComesBackHoweverSlowTheDisksThatVote(t *testing.T) {
+	t.Parallel()
 	for _, cfg := range []JobConfig{elasticAt("ab", 1), elasticAt("abc", 1), elasticAt("ab", 0), elasticAt("abc", 0)} {
 		for _, delay := range []time.Duration{8 * time.Second, 29 * time.Second} {
 			t.Run(fmt.Sprint(len(cfg.Hosts), cfg.MinSites, delay), func(t *testing.T) {
@@ -115,6 +118,7 @@ func TestASiteComesBackHoweverSlowTheDisksThatVote(t *testing.T) {
 }
 
 func TestALateSiteThatIsReplacedBeforeItsNextBeginIsToldSo(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		cfg, jobs, groups := s.gracedFirsts()
 		together(2, func(i int) { _ = broadcastOnce(s.Context(), jobs[i], groups[i], nil, nil, 2) })
@@ -129,6 +133,7 @@ func TestALateSiteThatIsReplacedBeforeItsNextBeginIsToldSo(t *testing.T) {
 }
 
 func TestALateSiteThatHearsOfARelaunchFromItsRelayFirstIsToldThatItWasReplaced(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		cfg, jobs, groups := s.gracedFirsts()
 		together(2, func(i int) { s.takeSteps(s.Context(), groups[i], 1) })
@@ -151,6 +156,7 @@ func TestALateSiteThatHearsOfARelaunchFromItsRelayFirstIsToldThatItWasReplaced(t
 }
 
 func TestOneSurvivorOfFourGoesOnWithTwoThatHaveRestarted(t *testing.T) {
+	t.Parallel()
 	perform(t, 4, 1, func(s *stage) {
 		old := s.trainAll(elasticAt("abcd", 2))
 		time.Sleep(500 * time.Millisecond) // between steps
@@ -169,6 +175,7 @@ func TestOneSurvivorOfFourGoesOnWithTwoThatHaveRestarted(t *testing.T) {
 }
 
 func TestOneOfTwoGoesOnOnceTheOtherHasLeftTheClusterFile(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		pupils := s.trainAll(elasticAt("ab", 1))
 		pupils[1].kill()
@@ -179,6 +186,7 @@ func TestOneOfTwoGoesOnOnceTheOtherHasLeftTheClusterFile(t *testing.T) {
 }
 
 func TestASiteThatTooFewRelaysCanSeatStopsNoStep(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		for site := mesh.Site(1); site < 3; site++ { // these have one each

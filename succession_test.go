@@ -20,6 +20,7 @@ func (s *stage) keepCommitting(pupils ...*pupil) {
 }
 
 func TestAProcessThatWasReplacedStopsAlone(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 1} {
 		for _, forgotten := range []bool{false, true} {
 			t.Run(fmt.Sprintf("MinSites %d, all others restarted %v", minSites, forgotten), func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestAProcessThatWasReplacedStopsAlone(t *testing.T) {
 }
 
 func TestAHostThatASpareReplacedIsToldSo(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"ab", "abc"} {
 		for _, fate := range []string{"returns", "returns after the spare has gone", "boots", "was never away"} {
 			t.Run(sites+" "+fate, func(t *testing.T) {
@@ -79,6 +81,7 @@ func TestAHostThatASpareReplacedIsToldSo(t *testing.T) {
 }
 
 func TestAReplacedHostNeverDecidesAlone(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -103,6 +106,7 @@ func TestAReplacedHostNeverDecidesAlone(t *testing.T) {
 }
 
 func TestAHostThatWasAwayDecidesAloneOnceItsSiteHasAnswered(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -116,6 +120,7 @@ func TestAHostThatWasAwayDecidesAloneOnceItsSiteHasAnswered(t *testing.T) {
 }
 
 func TestAShortBreakDoesNotKeepAHostFromDecidingAlone(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -128,6 +133,7 @@ func TestAShortBreakDoesNotKeepAHostFromDecidingAlone(t *testing.T) {
 }
 
 func TestAPeerThatHasRestartedMeetsBothProcessesOfAHost(t *testing.T) {
+	t.Parallel()
 	for _, minSites := range []int{0, 1} {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", minSites)
@@ -149,6 +155,7 @@ func TestAPeerThatHasRestartedMeetsBothProcessesOfAHost(t *testing.T) {
 }
 
 func TestALateHelloDoesNotFenceTheOnlyProcessOfAHost(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		cfg := elasticAt("abc", 2)
 		sites := s.trainAll(cfg)
@@ -232,6 +239,7 @@ func inOrder(calls []func()) func() {
 }
 
 func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
+	t.Parallel()
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
 			s.setRelays(2)
@@ -250,6 +258,7 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 
 // The older has lost its other member, and cannot know that it may go on alone. One of the two must still end.
 func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
+	t.Parallel()
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
 			sites, cfg := grown(s), elasticAt("a", 1)
@@ -272,6 +281,7 @@ func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
 }
 
 func TestAFounderThatWasKilledFindsAMemberThatWasAway(t *testing.T) {
+	t.Parallel()
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
 			sites, cfg := grown(s), elasticAt("a", 1)
@@ -289,6 +299,7 @@ func TestAFounderThatWasKilledFindsAMemberThatWasAway(t *testing.T) {
 }
 
 func TestShortBreaksDoNotKeepAJobFromBeingFounded(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		founder := s.train(0, 0, elasticAt("a", 1))
 		for range 10 {
@@ -304,6 +315,7 @@ func TestShortBreaksDoNotKeepAJobFromBeingFounded(t *testing.T) {
 }
 
 func TestASpareHasASuccessorInItsTurn(t *testing.T) {
+	t.Parallel()
 	for _, next := range []int{0, 2} {
 		for _, cfg := range []JobConfig{elasticAt("ab", 1), elasticAt("abc", 3)} {
 			onStage(t, len(cfg.Hosts), 3, func(s *stage) {
@@ -332,6 +344,7 @@ func grown(s *stage) (sites []*pupil) {
 }
 
 func TestAFounderThatRestartsFindsItsJob(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{2, 3} {
 		for _, host := range []int{0, 1} {
 			onStage(t, count, 2, func(s *stage) {
@@ -350,6 +363,7 @@ func TestAFounderThatRestartsFindsItsJob(t *testing.T) {
 }
 
 func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{2, 3} {
 		onStage(t, count, 1, func(s *stage) {
 			s.setRelays(2)
@@ -370,6 +384,7 @@ func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 }
 
 func TestAJobOfTheSameNameOnOtherHostsIsAnother(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		s.overlapping = true
 		first := s.trainAll(elasticAt("ab", 1))
@@ -380,6 +395,7 @@ func TestAJobOfTheSameNameOnOtherHostsIsAnother(t *testing.T) {
 }
 
 func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		s.far = mesh.SetOf(1)
 		old := s.trainAll(elasticAt("abcd", 2))
@@ -398,12 +414,14 @@ func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
 }
 
 func TestFoundersNeedNotListEachOther(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.goOn(s.train(0, 0, elasticAt("abc", 2)), s.train(1, 0, elasticAt("ab", 2)), s.train(2, 0, elasticAt("ac", 2)))
 	})
 }
 
 func TestOneOfTwoGoesOnOnceTheOtherIsKnownToHaveGone(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*stage, *pupil){
 		"it closed during an outage": func(s *stage, b *pupil) {
 			s.split(1)
@@ -435,6 +453,7 @@ func TestOneOfTwoGoesOnOnceTheOtherIsKnownToHaveGone(t *testing.T) {
 }
 
 func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		cfg, hosts := elasticAt("abcd", 2), []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0), s.boot(3, 0)}
 		jobs, _ := s.joinAll(cfg, hosts...)
@@ -459,6 +478,7 @@ func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
 }
 
 func TestOneThatHasNotVotedOutlivesAllTheOthers(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 2)
 		sites := s.trainAll(cfg)
@@ -471,6 +491,7 @@ func TestOneThatHasNotVotedOutlivesAllTheOthers(t *testing.T) {
 }
 
 func TestJoinSaysWhatDiffers(t *testing.T) {
+	t.Parallel()
 	for word, other := range map[string]JobConfig{"codec": {MinSites: 1, Groups: 8, Codec: Int8}, "MinSites": {Groups: 8}} {
 		onStage(t, 2, 1, func(s *stage) {
 			actors := []*actor{s.boot(0, 0), s.boot(1, 0)}
@@ -486,10 +507,12 @@ func TestJoinSaysWhatDiffers(t *testing.T) {
 }
 
 func TestTheSpareOfAHostThatKeptItsRelayIsHeardOf(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) { replaceAcrossASplitLAN(s, false) })
 }
 
 func TestAHostThatCannotHearItsSpareNeverDecidesAlone(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) { replaceAcrossASplitLAN(s, true) })
 }
 
@@ -515,6 +538,7 @@ func replaceAcrossASplitLAN(s *stage, spareVanishes bool) {
 }
 
 func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		sites := grown(s)
 		s.split(0)
@@ -528,6 +552,7 @@ func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
 }
 
 func TestFoundersCommitNothingBesideMembersThatTheirRelaysHaveForgotten(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sites := grown(s)
 		s.hide(sites[1])
@@ -559,6 +584,7 @@ func decideAloneWhileTheSuccessorIsAway(s *stage, old, successor func() *pupil) 
 }
 
 func TestASpareThatWasAwayWaitsForTheHostThatItReplaced(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		decideAloneWhileTheSuccessorIsAway(s, func() *pupil { return s.train(1, 1, withSpare(cfg, "b", 0, 1)) }, func() *pupil { return s.train(1, 0, cfg) })
@@ -566,6 +592,7 @@ func TestASpareThatWasAwayWaitsForTheHostThatItReplaced(t *testing.T) {
 }
 
 func TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		start := func() *pupil { return s.train(1, 0, elasticAt("ab", 1)) }
 		decideAloneWhileTheSuccessorIsAway(s, start, start)
@@ -587,6 +614,7 @@ func restartWhileTheOtherIsAway(s *stage) (cfg JobConfig, b []*pupil) {
 }
 
 func TestOneOfTwoThatWasAwayGoesOnBesideAnIdleHost(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 3, func(s *stage) {
 		_, b := restartWhileTheOtherIsAway(s)
 		before := len(b[0].past())
@@ -595,6 +623,7 @@ func TestOneOfTwoThatWasAwayGoesOnBesideAnIdleHost(t *testing.T) {
 }
 
 func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 3, func(s *stage) {
 		cfg, b := restartWhileTheOtherIsAway(s)
 		s.actors[0].kill() // a's second host, which has the only other copy of that part
@@ -605,6 +634,7 @@ func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
 }
 
 func TestARunOnAnOldSpareIsAnotherJob(t *testing.T) {
+	t.Parallel()
 	for _, seatIsFree := range []bool{false, true} {
 		onStage(t, 3, 2, func(s *stage) {
 			s.overlapping = true
@@ -631,6 +661,7 @@ func TestARunOnAnOldSpareIsAnotherJob(t *testing.T) {
 }
 
 func TestAJobOfTheOtherKindMayFollowOneThatClosesLate(t *testing.T) {
+	t.Parallel()
 	for minSites := range 2 {
 		onStage(t, 2, 1, func(s *stage) {
 			actors := []*actor{s.boot(0, 0), s.boot(1, 0)}
@@ -653,6 +684,7 @@ func TestAJobOfTheOtherKindMayFollowOneThatClosesLate(t *testing.T) {
 }
 
 func TestASpareWithHalfOfItsRelaysGetsIn(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -665,6 +697,7 @@ func TestASpareWithHalfOfItsRelaysGetsIn(t *testing.T) {
 }
 
 func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 2, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -681,6 +714,7 @@ func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
 }
 
 func TestARunOnAHostThatASpareStandsInForIsAnotherJob(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 3, func(s *stage) {
 		cfg := elasticAt("abc", 2)
 		first := s.trainAll(cfg)
@@ -698,6 +732,7 @@ func TestARunOnAHostThatASpareStandsInForIsAnotherJob(t *testing.T) {
 }
 
 func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		actors, cfg := []*actor{s.boot(0, 0), s.boot(1, 0)}, elasticAt("ab", 1)
 		jobs, _ := s.joinAll(cfg, actors...)
@@ -712,6 +747,7 @@ func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
 }
 
 func TestOfTwoFoundingsThatMeetAfterEveryDiskWasWipedOneGoesOn(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 2, func(s *stage) {
 		sites := grown(s)
 		sites[0].kill()

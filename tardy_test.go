@@ -23,6 +23,7 @@ func (s *stage) graced() ([]*Job, []*Group) {
 }
 
 func TestALateSiteGetsTheOthersAverageAndIsInTheNextStep(t *testing.T) {
+	t.Parallel()
 	for _, begun := range []bool{false, true} {
 		perform(t, 3, 2, func(s *stage) {
 			jobs, groups := s.graced()
@@ -57,6 +58,7 @@ func TestALateSiteGetsTheOthersAverageAndIsInTheNextStep(t *testing.T) {
 }
 
 func TestAStepThatAbortsWithoutALateSiteAbortsThereToo(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		jobs, groups := s.graced()
 		together(6, func(i int) {
@@ -81,6 +83,7 @@ func TestAStepThatAbortsWithoutALateSiteAbortsThereToo(t *testing.T) {
 }
 
 func TestALateSiteThatLosesAHostsStateIsExcluded(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		jobs, groups := s.graced()
 		together(6, func(i int) {
@@ -99,6 +102,7 @@ func TestALateSiteThatLosesAHostsStateIsExcluded(t *testing.T) {
 
 // The step that it was late for never commits, so no state can include that.
 func TestALateSiteThatGivesUpItsStepComesBackToMembersThatNeedIt(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		jobs, groups := s.graced()
 		together(6, func(i int) {
@@ -135,6 +139,7 @@ func TestALateSiteThatGivesUpItsStepComesBackToMembersThatNeedIt(t *testing.T) {
 }
 
 func TestALateSiteWhoseHostIsLongAwayCatchesUpAsANewTeam(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		jobs, groups := s.graced()
 		together(4, func(i int) { _ = groups[i].AllReduce(s.Context(), nil, nil, I64, Sum) })
@@ -164,6 +169,7 @@ func TestALateSiteWhoseHostIsLongAwayCatchesUpAsANewTeam(t *testing.T) {
 }
 
 func TestOnlyAnElasticJobHasAGrace(t *testing.T) {
+	t.Parallel()
 	perform(t, 1, 1, func(s *stage) {
 		host := s.boot(0, 0)
 		for _, cfg := range []JobConfig{{Grace: time.Second}, {MinSites: 1, Grace: -1}} {
@@ -185,6 +191,7 @@ func broadcastOnce(ctx context.Context, job *Job, g *Group, dst, src []byte, roo
 
 // The root computes for longer than the others before each try, so it cannot gain on them while they go on aborting.
 func TestQuickRetriesOfABroadcastFromALateSiteCommit(t *testing.T) {
+	t.Parallel()
 	for _, root := range []int{0, 2} {
 		perform(t, 3, 2, func(s *stage) {
 			jobs, groups := s.graced()
@@ -212,6 +219,7 @@ func TestQuickRetriesOfABroadcastFromALateSiteCommit(t *testing.T) {
 }
 
 func TestARetryDoesNotWaitForARootThatHasDied(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 2, func(s *stage) {
 		jobs, groups := s.graced()
 		time.AfterFunc(10*time.Second, func() { s.split(2) })
@@ -231,6 +239,7 @@ func TestARetryDoesNotWaitForARootThatHasDied(t *testing.T) {
 }
 
 func TestLatenessNeverLeavesOneSiteWithTheOnlyState(t *testing.T) {
+	t.Parallel()
 	perform(t, 3, 1, func(s *stage) {
 		cfg := elasticAt("abc", 1)
 		cfg.Grace = time.Second
@@ -256,6 +265,7 @@ func TestLatenessNeverLeavesOneSiteWithTheOnlyState(t *testing.T) {
 }
 
 func TestALateSiteIsToldWhyEachStepThatItMissedAborted(t *testing.T) {
+	t.Parallel()
 	for _, cutOff := range []bool{false, true} {
 		perform(t, 3, 1, func(s *stage) {
 			_, jobs, groups := s.gracedFirsts()

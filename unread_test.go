@@ -3,6 +3,7 @@ package braid
 import "testing"
 
 func TestASitesOnlyRelayThatStartsOnAHungDiskStopsNothing(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"a", "ab", "abc"} {
 		eachKind(t, 3, func(s *stage, minSites int) {
 			cfg := elasticAt(sites, minSites)
@@ -23,6 +24,7 @@ func TestASitesOnlyRelayThatStartsOnAHungDiskStopsNothing(t *testing.T) {
 }
 
 func TestRelaysThatAllStartOnHungDisksAreWaitedFor(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []string{"a", "ab"} {
 		eachKind(t, 2, func(s *stage, minSites int) {
 			cfg := elasticAt(sites, minSites)
@@ -42,6 +44,7 @@ func TestRelaysThatAllStartOnHungDisksAreWaitedFor(t *testing.T) {
 }
 
 func TestAJobOnOneSiteOutlivesHungDisksThatMendInTurn(t *testing.T) {
+	t.Parallel()
 	for first := range 2 {
 		eachKind(t, 1, func(s *stage, minSites int) {
 			s.setRelays(2)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
+	t.Parallel()
 	for after := 40 * time.Millisecond; after <= 100*time.Millisecond; after += 20 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			perform(t, 2, 2, func(s *stage) {
@@ -37,6 +38,7 @@ func TestAJobOutlivesAFirstHostThatRestartsAsItsSiteIsSeated(t *testing.T) {
 
 // a has committed alone, so b keeps no reserve. b's word that it has the state again is on its way.
 func TestAJobOutlivesALastMemberThatLosesAHostAsAnotherSiteCatchesUp(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 2, func(s *stage) {
 		s.far, s.reserves = mesh.SetOf(1), true
 		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}

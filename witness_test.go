@@ -26,6 +26,7 @@ func (s *stage) waits(p *pupil, reason string) {
 }
 
 func TestOneOfTwoNeedsMoreThanHalfOfThePanel(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		own, others []int // relays that fail along with the other's host
 		awaited     string
@@ -57,6 +58,7 @@ func TestOneOfTwoNeedsMoreThanHalfOfThePanel(t *testing.T) {
 }
 
 func TestOneOfTwoGoesOnIfEitherSitesRelaysRemember(t *testing.T) {
+	t.Parallel()
 	for site := range mesh.Site(2) {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 1)
@@ -71,6 +73,7 @@ func TestOneOfTwoGoesOnIfEitherSitesRelaysRemember(t *testing.T) {
 }
 
 func TestAnOldProcessDecidesNothingWhicheverRelaysHaveForgotten(t *testing.T) {
+	t.Parallel()
 	for _, forgetful := range []mesh.SiteSet{mesh.SetOf(0), mesh.SetOf(1), mesh.SetOf(0, 1)} {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 1)
@@ -95,6 +98,7 @@ func TestAnOldProcessDecidesNothingWhicheverRelaysHaveForgotten(t *testing.T) {
 }
 
 func TestHalfOfFourNeverDecidesAfterTheOtherHalfHas(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 1)
 		sites := s.trainAll(cfg)
@@ -119,6 +123,7 @@ func TestHalfOfFourNeverDecidesAfterTheOtherHalfHas(t *testing.T) {
 }
 
 func TestASoleMemberThatCannotHearItsSuccessorIsToldByTheRelays(t *testing.T) {
+	t.Parallel()
 	for _, host := range []int{0, 1} {
 		onStage(t, 1, 2, func(s *stage) {
 			s.setRelays(2)
@@ -145,6 +150,7 @@ func TestASoleMemberThatCannotHearItsSuccessorIsToldByTheRelays(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsRelays(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		start := s.stopRelays(0, 0)
@@ -155,6 +161,7 @@ func TestASoleMemberOutlivesItsRelays(t *testing.T) {
 }
 
 func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
+	t.Parallel()
 	for reason, lose := range map[string]func(*stage, *pupil) func(){
 		"it cannot be reached": func(s *stage, _ *pupil) func() { s.split(1); return func() { s.split() } },
 		"host 0 had a seat":    func(_ *stage, member *pupil) func() { return member.unplug() },
@@ -180,6 +187,7 @@ func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
 }
 
 func TestAFounderDoesNotWaitForASiteOfARunThatWasFinished(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		a, b := s.boot(0, 0), s.boot(1, 0)
 		jobs, _ := s.joinAll(elasticAt("ab", 1), a, b)
@@ -197,6 +205,7 @@ func TestAFounderDoesNotWaitForASiteOfARunThatWasFinished(t *testing.T) {
 }
 
 func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*stage, *pupil){
 		"it closed while its relay was paused": func(s *stage, p *pupil) {
 			time.AfterFunc(3*time.Second, s.pauseRelay(1, 0))
@@ -219,12 +228,14 @@ func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
 
 // All who knew of the successor restart, and it is cut off. MinSites would show that nothing has committed, had there been none.
 func TestAnOldProcessNeverRevivesAnElasticJob(t *testing.T) {
+	t.Parallel()
 	for _, forgets := range []bool{false, true} {
 		onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 3), forgets) })
 	}
 }
 
 func TestAnOldProcessNeverRevivesAFixedJob(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), false) })
 }
 
@@ -250,6 +261,7 @@ func returnToRestartedSites(s *stage, cfg JobConfig, relaysForget bool) {
 }
 
 func TestASoleMemberDoesNotDisplaceASuccessorThatMayNotHaveFoundIt(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		s.trainAll(cfg)[0].kill()
@@ -287,6 +299,7 @@ func soleSpare(s *stage, cfg JobConfig) (spare, old *pupil) {
 }
 
 func TestAMendedHostFoundsNothingWhileItsSpareIsAway(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		spare, old := soleSpare(s, cfg)
@@ -300,6 +313,7 @@ func TestAMendedHostFoundsNothingWhileItsSpareIsAway(t *testing.T) {
 }
 
 func TestAHostThatWasToldHarmsNobody(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		spare, _ := soleSpare(s, elasticAt("ab", 1))
 		plug := s.hide(spare)
@@ -310,6 +324,7 @@ func TestAHostThatWasToldHarmsNobody(t *testing.T) {
 }
 
 func TestARivalsClaimCountsAtARelayThatIsNotListedYet(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("ab", 1)
@@ -333,6 +348,7 @@ func TestARivalsClaimCountsAtARelayThatIsNotListedYet(t *testing.T) {
 }
 
 func TestRelaysThatAreMendedWhileTheOtherSiteIsDownLoseNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg, mend := elasticAt("ab", 1), s.stopRelays(0, 1, 2)
@@ -350,6 +366,7 @@ func TestRelaysThatAreMendedWhileTheOtherSiteIsDownLoseNothing(t *testing.T) {
 }
 
 func TestHalfOfSixGoesOnIfTheOtherHalfsRelaysRemember(t *testing.T) {
+	t.Parallel()
 	onStage(t, 6, 1, func(s *stage) {
 		cfg := elasticAt("abcdef", 1)
 		sites := s.trainAll(cfg)
@@ -365,6 +382,7 @@ func TestHalfOfSixGoesOnIfTheOtherHalfsRelaysRemember(t *testing.T) {
 }
 
 func TestAJobWaitsForRelaysThatRememberAndHaveLeftTheCluster(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("ab", 1)
@@ -383,6 +401,7 @@ func TestAJobWaitsForRelaysThatRememberAndHaveLeftTheCluster(t *testing.T) {
 }
 
 func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(4)
 		cfg := elasticAt("a", 1)
@@ -402,6 +421,7 @@ func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 }
 
 func TestAnOldProcessNeverDisplacesASuccessorThatHasLeft(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 2, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("a", 1)
@@ -421,6 +441,7 @@ func TestAnOldProcessNeverDisplacesASuccessorThatHasLeft(t *testing.T) {
 
 // The relay has restarted between the two, so the old one's mark is of the higher round.
 func TestAnOldProcessOfAFixedJobDoesNotDisplaceItsSuccessor(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -445,6 +466,7 @@ func TestAnOldProcessOfAFixedJobDoesNotDisplaceItsSuccessor(t *testing.T) {
 }
 
 func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	for _, early := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 0)
@@ -477,6 +499,7 @@ func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
 
 // A host has no connection to a relay outside its circle, so it does not see that one restart.
 func TestAnOldProcessOfAFixedJobStopsThoughNobodySawItsRelayRestart(t *testing.T) {
+	t.Parallel()
 	for _, early := range []bool{false, true} {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 0)
@@ -500,10 +523,12 @@ func TestAnOldProcessOfAFixedJobStopsThoughNobodySawItsRelayRestart(t *testing.T
 }
 
 func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
 }
 
 func TestHalfOfFourGoesOnUnlessMostDisksAreWiped(t *testing.T) {
+	t.Parallel()
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 1)
 		sites := s.trainAll(cfg)
@@ -518,6 +543,7 @@ func TestHalfOfFourGoesOnUnlessMostDisksAreWiped(t *testing.T) {
 
 // A spare is started by mistake. The other site leaves its claim with its own relay only, and restarts.
 func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -533,6 +559,7 @@ func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
 }
 
 func TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -549,6 +576,7 @@ func TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown(t *testing.T) {
 }
 
 func TestASoleMemberGoesOnAsItsRelaysDieInTurn(t *testing.T) {
+	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(3)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -561,6 +589,7 @@ func TestASoleMemberGoesOnAsItsRelaysDieInTurn(t *testing.T) {
 }
 
 func TestARunIsFoundedAgainBesideARelayThatIsLongDead(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		s.stopRelays(1, 0)
@@ -574,6 +603,7 @@ func TestARunIsFoundedAgainBesideARelayThatIsLongDead(t *testing.T) {
 }
 
 func TestALaunchAfterAPowerLossNamesARelayThatIsLongDead(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		s.stopRelays(1, 0)
@@ -589,6 +619,7 @@ func TestALaunchAfterAPowerLossNamesARelayThatIsLongDead(t *testing.T) {
 }
 
 func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
+	t.Parallel()
 	onStage(t, 3, 1, func(s *stage) {
 		s.letRelaysMeet()
 		s.split(2)
@@ -597,6 +628,7 @@ func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
 }
 
 func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		for _, p := range s.trainAll(elasticAt("ab", 1)) {
 			p.joined().Close()
@@ -609,6 +641,7 @@ func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
 }
 
 func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
+	t.Parallel()
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.failDisks(errors.New("full"), 0)
@@ -618,6 +651,7 @@ func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
+	t.Parallel()
 	for at := time.Duration(0); at < 4*time.Second; at += 100 * time.Millisecond {
 		onStage(t, 2, 1, func(s *stage) {
 			s.setRelays(2)
@@ -632,6 +666,7 @@ func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
 }
 
 func TestAJobOutlivesARelayThatGetsANewIDWhileAHostIsDown(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 2, func(s *stage, minSites int) {
 		s.setRelays(2)
 		cfg, start := elasticAt("ab", minSites), s.stopRelays(0, 1)
@@ -653,6 +688,7 @@ func TestAJobOutlivesARelayThatGetsANewIDWhileAHostIsDown(t *testing.T) {
 }
 
 func TestANewJobOnOneSiteOutlivesEveryVoter(t *testing.T) {
+	t.Parallel()
 	eachKind(t, 1, func(s *stage, minSites int) {
 		s.setRelays(6)
 		jobs, _ := s.joinAll(elasticAt("a", minSites), s.boot(0, 0))
@@ -665,6 +701,7 @@ func TestANewJobOnOneSiteOutlivesEveryVoter(t *testing.T) {
 }
 
 func TestAJobOutlivesDisksThatAreReplacedInTurnWhileAHostIsDown(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][3]int{{2, 1, 0}, {2, 2, 0}, {3, 1, 0}, {3, 2, 0}, {2, 1, 1}, {2, 2, 2}} {
 		for down := range mesh.Site(2) {
 			t.Run(fmt.Sprint("sites, relays, MinSites ", c, down), func(t *testing.T) {
@@ -688,6 +725,7 @@ func TestAJobOutlivesDisksThatAreReplacedInTurnWhileAHostIsDown(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		plug := sole.unplug()
@@ -701,6 +739,7 @@ func TestASoleMemberOutlivesItsDiskJustAfterAnotherSitesHasCaughtUp(t *testing.T
 
 // While it is away every disk is replaced, in a drawn order, each once the last has caught up. In half of the draws it has been replaced too.
 func TestDisksThatAreReplacedInTurnTellASoleMemberTheTruth(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 17))
@@ -730,6 +769,7 @@ func TestDisksThatAreReplacedInTurnTellASoleMemberTheTruth(t *testing.T) {
 // The founders see what they would after a loss of power, beside a relay that is long dead. They are made to go on, by a file that lacks it.
 // The old run then sees what it would had there been no launch, and one relay died at each site. So it must go on too.
 func TestALaunchThatPassedOverASilentRelayWouldLeaveTwoRuns(t *testing.T) {
+	t.Parallel()
 	perform(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		s.overlapping = true

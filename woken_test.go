@@ -10,6 +10,7 @@ import (
 
 // b is left out, a1 has voted, and a0 pauses before it does. It keeps the job open after it has woken.
 func TestASpareGoesOnThoughTheHostThatItReplacesHasWoken(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			perform(t, 2, 3, func(s *stage) {
@@ -43,6 +44,7 @@ func TestASpareGoesOnThoughTheHostThatItReplacesHasWoken(t *testing.T) {
 
 // Both copies of the second part are lost, and a0 last said that a1 had one. It keeps the job open after it has woken.
 func TestALossIsSaidThoughAHostThatWasReplacedHasWoken(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{700 * time.Millisecond, 3 * time.Second} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			perform(t, 2, 3, func(s *stage) {

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -19,11 +18,6 @@ import (
 // sick lead's last rows come late, and would otherwise clear its name for a moment.
 const sickLife = time.Second
 
-// FarSick reports whether another site says that one of its relays is sick.
-func (r *Relay) FarSick(now time.Time, site mesh.Site, id uint8) bool {
-	return now.Sub(r.site.written[site]) < mesh.RowLife && slices.Contains(r.site.rows[site].Sick, id)
-}
-
 // Paired records which far relay the lane now leads to.
 func (o *Outlet) Paired(far uint8) {
 	if far != o.partner {
@@ -36,8 +30,8 @@ func (o *Outlet) Paired(far uint8) {
 
 // checkAiling decides whether the lane is ailing.
 func (o *Outlet) checkAiling(now time.Time) {
-	r := o.relay
-	if o.to != r.cfg.Site && r.FarSick(now, o.to, o.partner) {
+	fw := o.fw
+	if o.to != fw.cfg.Site && fw.FarSick(now, o.to, o.partner) {
 		o.partnerSickAt = now
 	}
 	ailing := now.Sub(o.partnerSickAt) < sickLife || o.comparison.Ailing() || now.Before(o.record.failingUntil)
@@ -45,8 +39,8 @@ func (o *Outlet) checkAiling(now time.Time) {
 		return
 	}
 	o.ailing = ailing
-	r.siblings.SetOwnLane(o.to, ailing)
-	r.lanesChanged(now)
+	fw.siblings.SetOwnLane(o.to, ailing)
+	fw.lanesChanged(now)
 }
 
 // carrying reports whether the lane has enough traffic for its loss to be up to date.
@@ -59,7 +53,7 @@ func (o *Outlet) trip() time.Duration { return cmp.Or(o.state.Trip, o.state.RTT)
 
 // understudy returns the sibling whose lane would take this one's traffic, or nil.
 func (o *Outlet) understudy() *access.Relay {
-	for _, sibling := range o.relay.siblings.Trunk(o.to, func(s *access.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
+	for _, sibling := range o.fw.siblings.Trunk(o.to, func(s *access.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
 		return sibling
 	}
 	return nil
@@ -67,9 +61,9 @@ func (o *Outlet) understudy() *access.Relay {
 
 // compareLanes names this relay if most of its lanes are worse than its siblings'.
 // It takes two, since one may be the fault of the far end.
-func (r *Relay) compareLanes(now time.Time) {
+func (h *health) compareLanes(now time.Time) {
 	working, worse, complaint := 0, 0, ""
-	for _, o := range r.outlets {
+	for _, o := range h.fw.outlets {
 		other := o.understudy()
 		switch {
 		case other == nil, now.Sub(o.partnerSickAt) < sickLife:
@@ -87,7 +81,7 @@ func (r *Relay) compareLanes(now time.Time) {
 		}
 		o.checkAiling(now)
 	}
-	if worse >= 2 && 2*worse > working && !r.Sick() {
-		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(r.cfg.Site, r.cfg.ID), Detail: complaint})
+	if worse >= 2 && 2*worse > working && !h.Sick() {
+		h.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(h.cfg.Site, h.cfg.ID), Detail: complaint})
 	}
 }

@@ -40,15 +40,16 @@ type Client struct {
 	edition  uint32 // of the accusations that it has been told
 	roll     uint32 // likewise of the hosts, for a sibling
 
+	// The rest is not the Forwarder's. These are health's.
 	lag        mesh.Lag // a host's
 	ownLag     mesh.Lag // as it last reported
 	checkup    checkup.Host
 	unanswered int // checkups
 
-	work   mesh.Work // if this is its home
+	work   mesh.Work // the member's, if this is its home
 	workAt time.Time
 
-	report   wire.Report // a sibling's, if this is the lead
+	report   wire.Report // the lead's, of a sibling
 	reportAt time.Time
 }
 
@@ -61,87 +62,81 @@ type account struct {
 }
 
 // Attach adds a client. A host's new connection takes its traffic from any old one.
-func (r *Relay) Attach(now time.Time, role Role, id uint16, port access.Port) *Client {
-	c := &Client{role: role, id: id, port: port, attached: now, accounts: make([]account, r.cfg.Sites)}
-	r.clients = append(r.clients, c)
+func (fw *Forwarder) Attach(now time.Time, role Role, id uint16, port access.Port) *Client {
+	c := &Client{role: role, id: id, port: port, attached: now, accounts: make([]account, fw.cfg.Sites)}
+	fw.clients = append(fw.clients, c)
 	if role == Host {
-		r.hosts[id] = c
-		r.roll++
-		for _, other := range r.clients {
+		fw.hosts[id] = c
+		fw.roll++
+		for _, other := range fw.clients {
 			if other.role == Sibling {
-				r.owe(now, other)
+				fw.owe(now, other)
 			}
 		}
 	}
-	r.tell(now, c)
+	fw.tell(now, c)
 	return c
 }
 
 // Detach removes a client whose connection has ended.
-func (r *Relay) Detach(c *Client) {
+func (fw *Forwarder) Detach(c *Client) {
 	c.gone = true
-	r.clients = slices.DeleteFunc(r.clients, func(other *Client) bool { return other == c })
-	if r.hosts[c.id] != c {
+	fw.clients = slices.DeleteFunc(fw.clients, func(other *Client) bool { return other == c })
+	if fw.hosts[c.id] != c {
 		return
 	}
-	delete(r.hosts, c.id)
-	r.roll++
-	for _, other := range r.clients {
+	delete(fw.hosts, c.id)
+	fw.roll++
+	for _, other := range fw.clients {
 		other.owed = other.owed || other.role == Sibling
 	}
-	for _, other := range r.clients { // the newest that is left under its name
+	for _, other := range fw.clients { // the newest that is left under its name
 		if other.role == Host && other.id == c.id {
-			r.hosts[c.id] = other
+			fw.hosts[c.id] = other
 		}
 	}
 }
 
 // Hosts returns the number of hosts attached.
-func (r *Relay) Hosts() int { return len(r.hosts) }
+func (fw *Forwarder) Hosts() int { return len(fw.hosts) }
 
 // FromClient takes a frame that a client sent.
-func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
+func (fw *Forwarder) FromClient(now time.Time, c *Client, f *wire.Frame) {
 	if f.Validate() != nil {
-		r.drop(now, f, Malformed)
+		fw.drop(now, f, Malformed)
 		return
 	}
-	if !r.permits(c, f) {
-		r.drop(now, f, Forbidden)
+	if !fw.permits(c, f) {
+		fw.drop(now, f, Forbidden)
 		return
 	}
-	r.site.heard = now
+	fw.heard = now
 	if f.Kind() == wire.KindCheckup { // which needs no status in answer
-		r.absorbed(now, f, r.takeCheckup(now, c, f))
+		fw.absorbed(now, f, fw.control.takeLocal(now, c, f))
 		return
 	}
-	r.owe(now, c)
+	fw.owe(now, c)
 	switch {
-	case f.Kind() == wire.KindWork:
-		r.noticeTwin(now, c)
-		r.absorbed(now, f, r.takeWork(now, c, f.Body()))
-	case f.Kind() == wire.KindReport && f.Has(wire.Passed):
-		r.absorbed(now, f, r.takePassedReport(now, f.Body()))
-	case f.Kind() == wire.KindReport:
-		r.passReport(now, f)
-		r.absorbed(now, f, r.takeReport(now, c, f.Body()))
+	case f.Kind() == wire.KindWork, f.Kind() == wire.KindReport:
+		fw.absorbed(now, f, fw.control.takeLocal(now, c, f))
 	case f.Arrived():
-		r.deliver(now, f)
-	case int(f.Site(f.Hop()+1)) >= len(r.outlets):
-		r.drop(now, f, NoLane)
+		fw.deliver(now, f)
+	case int(f.Site(f.Hop()+1)) >= len(fw.outlets):
+		fw.drop(now, f, NoLane)
 	default:
-		r.outlets[f.Site(f.Hop()+1)].push(now, f, c)
+		fw.outlets[f.Site(f.Hop()+1)].push(now, f, c)
 	}
 }
 
 // permits keeps a client to its role: above all, a host speaks only in its own name.
-func (r *Relay) permits(c *Client, f *wire.Frame) bool {
+func (fw *Forwarder) permits(c *Client, f *wire.Frame) bool {
 	if f.Kind() == wire.KindCheckup {
 		return c.role == Host || c.role == Sibling
 	}
 	if f.Sites() == 0 {
 		return (f.Kind() == wire.KindWork && c.role != Sibling) || (f.Kind() == wire.KindReport && c.role == Sibling)
 	}
-	if f.Site(f.Hop()) != r.cfg.Site {
+	if f.Site(f.Hop()) != fw.cfg.Site {
 		return false
 	}
 	switch c.role {
@@ -157,25 +152,25 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 }
 
 // absorbed disposes of a frame that was meant for the relay itself.
-func (r *Relay) absorbed(now time.Time, f *wire.Frame, err error) {
+func (fw *Forwarder) absorbed(now time.Time, f *wire.Frame, err error) {
 	switch {
 	case errors.Is(err, wire.ErrCheck):
-		r.drop(now, f, Damaged)
+		fw.drop(now, f, Damaged)
 	case err != nil:
-		r.drop(now, f, Malformed)
+		fw.drop(now, f, Malformed)
 	default:
 		f.Release()
 	}
 }
 
-func (r *Relay) owe(now time.Time, c *Client) {
+func (fw *Forwarder) owe(now time.Time, c *Client) {
 	c.owed = true
-	r.tickBy(now.Add(access.AnswerTime))
+	fw.tickBy(now.Add(access.AnswerTime))
 }
 
 // credit gives a client back the room that a frame took. It is told at once
 // when that matters to keeping the lane fed, and otherwise with the next tick.
-func (r *Relay) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
+func (fw *Forwarder) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
 	if c == nil || f.Class() == wire.Control {
 		return
 	}
@@ -184,32 +179,32 @@ func (r *Relay) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
 	a.queued -= len(f.B)
 	a.untold += len(f.B)
 	if a.untold >= access.Window(o.status())/2 {
-		r.tell(now, c)
+		fw.tell(now, c)
 	} else {
-		r.owe(now, c)
+		fw.owe(now, c)
 	}
 }
 
-func (r *Relay) tell(now time.Time, c *Client) {
+func (fw *Forwarder) tell(now time.Time, c *Client) {
 	if c.gone {
 		return
 	}
-	if h := &r.health; c.edition != h.edition && send(c, wire.Telling(wire.KindAccused, c.port.Protocol(), h.accused)) {
-		c.edition = h.edition
+	if c.edition != fw.edition && send(c, wire.Telling(wire.KindAccused, c.port.Protocol(), fw.accused)) {
+		c.edition = fw.edition
 	}
-	if c.role == Sibling && c.roll != r.roll && send(c, wire.Telling(wire.KindHosts, c.port.Protocol(), r.attachedHosts())) {
-		c.roll = r.roll
+	if c.role == Sibling && c.roll != fw.roll && send(c, wire.Telling(wire.KindHosts, c.port.Protocol(), fw.attachedHosts())) {
+		c.roll = fw.roll
 	}
-	for to, o := range r.outlets {
-		r.status[to] = o.status()
-		r.status[to].Released = c.accounts[to].released
+	for to, o := range fw.outlets {
+		fw.status[to] = o.status()
+		fw.status[to].Released = c.accounts[to].released
 		c.accounts[to].untold = 0
 	}
-	c.told, c.owed = now, !send(c, r.status.Frame(c.port.Protocol()))
+	c.told, c.owed = now, !send(c, fw.status.Frame(c.port.Protocol()))
 }
 
-func (r *Relay) attachedHosts() (hosts mesh.HostSet) {
-	for id := range r.hosts {
+func (fw *Forwarder) attachedHosts() (hosts mesh.HostSet) {
+	for id := range fw.hosts {
 		hosts.Add(id)
 	}
 	return hosts
@@ -225,35 +220,34 @@ func send(c *Client, f *wire.Frame) bool {
 }
 
 // lanesChanged tells everyone at once that a lane has come or gone.
-func (r *Relay) lanesChanged(now time.Time) {
-	for _, c := range r.clients {
-		r.tell(now, c)
+func (fw *Forwarder) lanesChanged(now time.Time) {
+	for _, c := range fw.clients {
+		fw.tell(now, c)
 	}
-	r.site.urgent = true
-	r.tickBy(now)
+	fw.control.reportNow(now)
 }
 
-func (r *Relay) tickClients(now time.Time) {
-	for _, o := range r.outlets {
+func (fw *Forwarder) tickClients(now time.Time) {
+	for _, o := range fw.outlets {
 		o.senders = 0
 	}
 	lately, nextBeat := now.Add(-senderLife), drive.NextBeat(now, access.Heartbeat)
-	r.tickBy(nextBeat)
-	for _, c := range r.clients {
+	fw.tickBy(nextBeat)
+	for _, c := range fw.clients {
 		if c.sending {
 			c.sending = false
 			for to := range c.accounts {
 				if a := &c.accounts[to]; a.queued > 0 || a.used.After(lately) {
-					r.outlets[to].senders++
+					fw.outlets[to].senders++
 					c.sending = true
 				}
 			}
 		}
 		switch quiet := now.Sub(c.told); {
 		case nextBeat.Sub(c.told) > access.Heartbeat+access.AnswerTime, c.owed && quiet >= access.AnswerTime:
-			r.tell(now, c)
+			fw.tell(now, c)
 		case c.owed:
-			r.tickBy(c.told.Add(access.AnswerTime))
+			fw.tickBy(c.told.Add(access.AnswerTime))
 		}
 	}
 }

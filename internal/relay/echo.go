@@ -8,18 +8,18 @@ import (
 
 // echo answers an operator's ping, or hands the answer to those who watch. Each
 // is attached to every relay of its site, and knows its own by the number.
-func (r *Relay) echo(now time.Time, f *wire.Frame) {
+func (fw *Forwarder) echo(now time.Time, f *wire.Frame) {
 	echo, err := wire.Decode[wire.Echo](f.Body())
 	switch {
 	case err != nil:
 	case !echo.Answer:
-		r.forward(now, echo.Answered(f))
+		fw.forward(now, echo.Answered(f))
 	default:
-		for _, c := range r.clients {
+		for _, c := range fw.clients {
 			if c.role == Watcher {
 				send(c, f.Clone())
 			}
 		}
 	}
-	r.absorbed(now, f, err)
+	fw.absorbed(now, f, err)
 }

@@ -17,7 +17,7 @@ const (
 	recallTime, recallEvery = 5 * time.Second, time.Minute
 	// unlistTime is ample for a host that has ended to leave its site's row. If it is there later, it runs again, and speaks for itself.
 	unlistTime = 10 * time.Second
-	// endingsOfHost bounds one host's, so that a crash loop hides no other's. Its first and its last are kept.
+	// endingsOfHost bounds one host's, so that a crash loop hides no other'rs. Its first and its last are kept.
 	endingsOfHost = 16
 	// Each row's worth of wills is shown for willTurn, so a host sees all in a minute.
 	willTurn = 2 * time.Second
@@ -31,19 +31,19 @@ type ending struct {
 	superseded []mesh.Ended
 }
 
-// HostEnded records that a host's process has ended, for other hosts to read in the site's row.
-func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
-	r.cfg.Desk.HostEnded(panel.Process{Host: mesh.Host{Site: r.cfg.Site, ID: process.Host}, ID: process.Process})
-	s, earlier := &r.site, []mesh.Ended{}
-	for _, e := range s.endings {
+// hostEnded records that a host's process has ended, for other hosts to read in the site's row.
+func (rs *records) hostEnded(now time.Time, process mesh.Ended) {
+	rs.cfg.Desk.HostEnded(panel.Process{Host: mesh.Host{Site: rs.cfg.Site, ID: process.Host}, ID: process.Process})
+	var earlier []mesh.Ended
+	for _, e := range rs.endings {
 		if e.Host == process.Host {
 			earlier = append(earlier, e.Ended)
 		}
 	}
-	s.endings = slices.DeleteFunc(s.endings, func(e ending) bool {
+	rs.endings = slices.DeleteFunc(rs.endings, func(e ending) bool {
 		return e.Ended == process || (len(earlier) >= endingsOfHost && e.Ended == earlier[endingsOfHost/2])
 	})
-	s.endings = append(s.endings, ending{Ended: process, at: now})
+	rs.endings = append(rs.endings, ending{Ended: process, at: now})
 }
 
 // agedEnding is an ending, and how many seconds ago a relay saw it.
@@ -80,14 +80,14 @@ func rankEndings(all []agedEnding) (list []mesh.Ended, ages []uint32) {
 
 // ended returns the processes to report, and their ages. One whose host ran again
 // is reported anew once that has ended too, since a far host may never have met it.
-func (r *Relay) ended(now time.Time) (list []mesh.Ended, ages []uint32) {
+func (rs *records) ended(now time.Time) (list []mesh.Ended, ages []uint32) {
 	var all []agedEnding
-	s, row := &r.site, &r.site.rows[r.cfg.Site]
-	recalled := s.clock.read(now)%recallEvery < recallTime // at the same time at all the site's relays
-	for i := range slices.Backward(s.endings) {
-		e := &s.endings[i]
+	row := &rs.rows[rs.cfg.Site]
+	recalled := rs.clock.read(now)%recallEvery < recallTime // at the same time at all the site's relays
+	for i := range slices.Backward(rs.endings) {
+		e := &rs.endings[i]
 		runs := row.Hosts.Has(e.Host)
-		e.ranAgain = e.ranAgain || (runs && s.written[r.cfg.Site].Sub(e.at) > unlistTime)
+		e.ranAgain = e.ranAgain || (runs && rs.written[rs.cfg.Site].Sub(e.at) > unlistTime)
 		if now.Sub(e.at) > endedLife && !recalled {
 			continue
 		}
@@ -100,15 +100,14 @@ func (r *Relay) ended(now time.Time) (list []mesh.Ended, ages []uint32) {
 }
 
 // restarted returns the hosts that have attached since an ending that is still reported, and have not ended again.
-func (r *Relay) restarted() (hosts mesh.HostSet) {
-	s := &r.site
-	for i := range s.endings {
-		e := &s.endings[i]
-		c := r.hosts[e.Host]
+func (rs *records) restarted() (hosts mesh.HostSet) {
+	for i := range rs.endings {
+		e := &rs.endings[i]
+		c := rs.fw.hosts[e.Host]
 		if e.ranAgain || (e.superseded == nil && (c == nil || c.attached.Before(e.at))) {
 			continue
 		}
-		reported := slices.DeleteFunc(slices.Clone(s.rows[r.cfg.Site].Ended), func(other mesh.Ended) bool { return other.Host != e.Host })
+		reported := slices.DeleteFunc(slices.Clone(rs.rows[rs.cfg.Site].Ended), func(other mesh.Ended) bool { return other.Host != e.Host })
 		if e.superseded == nil {
 			e.superseded = append(reported, e.Ended)
 		}
@@ -121,35 +120,33 @@ func (r *Relay) restarted() (hosts mesh.HostSet) {
 
 func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 
-// KeepWill records what a host has left, for other hosts to read in the site's row.
-func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
+// keepWill records what a host has left, for other hosts to read in the site's row.
+func (rs *records) keepWill(now time.Time, will mesh.Will) {
 	will.Kept = minutes(now)
-	r.copyWills([]mesh.Will{will})
-	r.cfg.Desk.KeepWills([]mesh.Will{will}, nil)
+	rs.copyWills([]mesh.Will{will})
+	rs.cfg.Desk.KeepWills([]mesh.Will{will}, nil)
 }
 
-func (r *Relay) copyWills(wills []mesh.Will) {
-	s := &r.site
+func (rs *records) copyWills(wills []mesh.Will) {
 	for _, w := range wills {
-		if slices.ContainsFunc(s.wills, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
+		if slices.ContainsFunc(rs.kept, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
-		s.wills = slices.Insert(s.wills, at, w)
-		if len(s.wills) > panel.MostWills {
-			r.cfg.Desk.ArchiveWill(s.wills[panel.MostWills])
-			s.wills = s.wills[:panel.MostWills]
+		at, _ := slices.BinarySearchFunc(rs.kept, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
+		rs.kept = slices.Insert(rs.kept, at, w)
+		if len(rs.kept) > panel.MostWills {
+			rs.cfg.Desk.ArchiveWill(rs.kept[panel.MostWills])
+			rs.kept = rs.kept[:panel.MostWills]
 		}
 	}
 }
 
 // wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays runs, or the one that took them has its disk.
-func (r *Relay) wills(now time.Time) []mesh.Will {
-	s := &r.site
-	for i := range s.rows {
-		r.copyWills(s.rows[i].Wills)
+func (rs *records) wills(now time.Time) []mesh.Will {
+	for i := range rs.rows {
+		rs.copyWills(rs.rows[i].Wills)
 	}
-	turns := slices.Collect(slices.Chunk(s.wills, mesh.MaxWills))
+	turns := slices.Collect(slices.Chunk(rs.kept, mesh.MaxWills))
 	if len(turns) == 0 {
 		return nil
 	}

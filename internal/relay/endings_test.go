@@ -33,9 +33,9 @@ func TestOneRelaysOldEndingsHideNoNewOneOfAnother(t *testing.T) {
 	}
 	lead.now = lead.now.Add(5 * time.Second)
 	lead.endLaunch(8)
-	report := wire.AppendReport(nil, sibling.ownReport(lead.now))
+	report := wire.AppendReport(nil, sibling.member.ownReport(lead.now))
 	lead.FromClient(lead.now, lead.clients[Sibling], wire.With(wire.Header{Kind: wire.KindReport}, report))
-	wantLaunch(t, lead.siteRow(lead.now), 8)
+	wantLaunch(t, lead.lead.siteRow(lead.now), 8)
 }
 
 func TestABulletinFitsAFrameHoweverManyHostsHaveEnded(t *testing.T) {
@@ -45,7 +45,7 @@ func TestABulletinFitsAFrameHoweverManyHostsHaveEnded(t *testing.T) {
 	for process := uint32(last - 3); process <= last; process++ {
 		r.endLaunch(process)
 	}
-	body := wire.AppendBulletin(nil, wire.Bulletin{Table: slices.Repeat(mesh.Table{r.siteRow(r.now)}, mesh.MaxSites)})
+	body := wire.AppendBulletin(nil, wire.Bulletin{Table: slices.Repeat(mesh.Table{r.lead.siteRow(r.now)}, mesh.MaxSites)})
 	bulletin, err := wire.DecodeBulletin(body, mesh.MaxSites)
 	if err != nil || len(body) > wire.MaxFrame {
 		t.Fatalf("it takes %d bytes of %d: %v", len(body), wire.MaxFrame, err)

@@ -36,9 +36,9 @@ func (g *garbling) note(now time.Time, damaged bool) {
 }
 
 // garbled returns the sites whose gossip keeps arriving damaged.
-func (r *Relay) garbled(now time.Time) (sites mesh.SiteSet) {
-	for _, o := range r.outlets {
-		if g := o.hearing.garbling; g.count >= garbleLimit && now.Sub(g.at) < garbleLife {
+func (ld *lead) garbled(now time.Time) (sites mesh.SiteSet) {
+	for _, o := range ld.fw.outlets {
+		if g := ld.hearing[o.to].garbling; g.count >= garbleLimit && now.Sub(g.at) < garbleLife {
 			sites = sites.With(o.to)
 		}
 	}
@@ -47,6 +47,6 @@ func (r *Relay) garbled(now time.Time) (sites mesh.SiteSet) {
 
 // garbledAt reports whether a neighbour has just said that this site's does, while one lane carries the trunk.
 // Hosts use a wider trunk's other lanes already, and find out for themselves when the relay is well again.
-func (r *Relay) garbledAt(now time.Time, to mesh.Site) bool {
-	return r.site.rows[to].Garbled.Has(r.cfg.Site) && now.Sub(r.site.written[to]) < missedAge && r.outlets[to].width <= 1
+func (ld *lead) garbledAt(now time.Time, to mesh.Site) bool {
+	return ld.rows[to].Garbled.Has(ld.cfg.Site) && now.Sub(ld.written[to]) < missedAge && ld.fw.outlets[to].width <= 1
 }

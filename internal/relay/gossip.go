@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -35,18 +34,18 @@ type hearing struct {
 }
 
 // gossip sends the table to a neighbour. It borrows the table.
-func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
-	f := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, to}}, table)
+func (ld *lead) gossip(now time.Time, to mesh.Site, table []byte) {
+	f := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{ld.cfg.Site, to}}, table)
 	if f == nil {
 		return
 	}
-	defer r.forward(now, f)
-	if r.garbledAt(now, to) {
+	defer ld.fw.forward(now, f)
+	if ld.garbledAt(now, to) {
 		f.Set(wire.Elsewhere)
 	}
-	h, link := &r.outlets[to].hearing, r.site.rows[r.cfg.Site].Links[to]
+	h, link := &ld.hearing[to], ld.rows[ld.cfg.Site].Links[to]
 	missed := now.Sub(h.missedAt) < missedAge
-	if !missed && now.Sub(r.site.written[to]) < missedAge+link.RTT { // if its tables do not come, it cannot say
+	if !missed && now.Sub(ld.written[to]) < missedAge+link.RTT { // if its tables do not come, it cannot say
 		return
 	}
 	rest := min(now.Sub(h.spareAt), time.Minute)
@@ -55,10 +54,10 @@ func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
 		return
 	}
 	h.spareAt = now
-	lanes := r.lanesTo(to)
+	lanes := ld.fw.lanesTo(to)
 	for i := 0; i < min(copies, len(lanes)) && len(lanes) > 1; i++ {
 		h.turn++
-		r.sendBy(now, lanes[h.turn%len(lanes)], f.Clone())
+		ld.fw.sendBy(now, lanes[h.turn%len(lanes)], f.Clone())
 	}
 	if h.unheardFor >= unheardTime {
 		h.unheardFor = 0
@@ -67,8 +66,8 @@ func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
 }
 
 // noteHearing takes the age that a neighbour's table gives this site's row.
-func (r *Relay) noteHearing(now time.Time, from mesh.Site, age time.Duration) {
-	h, link := &r.outlets[from].hearing, r.site.rows[r.cfg.Site].Links[from]
+func (ld *lead) noteHearing(now time.Time, from mesh.Site, age time.Duration) {
+	h, link := &ld.hearing[from], ld.rows[ld.cfg.Site].Links[from]
 	elapsed := min(now.Sub(h.toldAt), 2*access.IdlePeriod)
 	h.toldAt = now
 	if age >= missedAge+link.RTT {
@@ -78,23 +77,4 @@ func (r *Relay) noteHearing(now time.Time, from mesh.Site, age time.Duration) {
 		elapsed = -elapsed / 4
 	}
 	h.unheardFor = max(h.unheardFor+elapsed, 0)
-}
-
-// lanesTo returns the relays, this one among them, whose lanes to a site are up.
-func (r *Relay) lanesTo(to mesh.Site) []*access.Relay {
-	return slices.DeleteFunc(slices.Clone(r.siblings.Relays()), func(s *access.Relay) bool {
-		if s.ID == r.cfg.ID {
-			return !r.outlets[to].status().Up
-		}
-		return !s.Alive() || !s.Lane(to).Up
-	})
-}
-
-// sendBy sends a frame on the lane of one of those.
-func (r *Relay) sendBy(now time.Time, relay *access.Relay, f *wire.Frame) {
-	if relay.ID == r.cfg.ID {
-		r.outlets[f.Site(f.Hop()+1)].push(now, f, nil)
-	} else {
-		r.pass(now, relay, f)
-	}
 }

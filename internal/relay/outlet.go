@@ -35,7 +35,7 @@ const (
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
 type Outlet struct {
-	relay   *Relay
+	fw      *Forwarder
 	to      mesh.Site
 	wake    func()
 	queues  [wire.Classes]fifo.Queue[entry]
@@ -67,7 +67,6 @@ type Outlet struct {
 	ailing        bool
 	record        record
 	quest         quest
-	hearing       hearing
 
 	defects  mesh.Defects // of packets from the far site
 	defectAt time.Time
@@ -98,15 +97,15 @@ func (o *Outlet) wait() time.Duration {
 
 func (o *Outlet) status() wire.LaneStatus {
 	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
-	senders := cmp.Or(o.senders, len(o.relay.hosts))
-	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.Capacity(), Wait: o.wait(),
+	senders := cmp.Or(o.senders, len(o.fw.hosts))
+	return wire.LaneStatus{Up: o.state.Up && !o.fw.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.Capacity(), Wait: o.wait(),
 		Carrying: o.carrying(), RTT: o.trip(), Loss: o.state.Loss}
 }
 
 // beats reports whether a frame should take this lane rather than a sibling's.
 func (o *Outlet) beats(sibling *access.Relay, class wire.Class) bool {
 	const lanHop = 5 * time.Millisecond // not worth the two copies for less
-	if shunned := o.ailing || o.relay.Sick(); shunned != sibling.Shunned(o.to) && o.status().Up {
+	if shunned := o.ailing || o.fw.Sick(); shunned != sibling.Shunned(o.to) && o.status().Up {
 		return !shunned
 	}
 	return o.active && o.status().Up &&
@@ -115,7 +114,7 @@ func (o *Outlet) beats(sibling *access.Relay, class wire.Class) bool {
 
 // push queues a frame. c is the client that spent credit on it, or nil.
 func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
-	r, class, limit := o.relay, f.Class(), maxControl
+	fw, class, limit := o.fw, f.Class(), maxControl
 	if class != wire.Control {
 		limit = maxQueued
 		if c != nil {
@@ -131,20 +130,20 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	o.noteUse(now, f)
 	switch {
 	case !o.state.Up:
-		r.credit(now, c, o, f)
-		r.forward(now, f)
+		fw.credit(now, c, o, f)
+		fw.forward(now, f)
 	case patient(f) && o.asideMemory < maxQueued:
-		r.credit(now, c, o, f)
+		fw.credit(now, c, o, f)
 		o.pushAside(now, f)
 	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
-		r.credit(now, c, o, f)
-		r.drop(now, f, Congested)
+		fw.credit(now, c, o, f)
+		fw.drop(now, f, Congested)
 	case !o.affords(now, f):
 		f.Release()
 	default:
 		o.queues[class].Push(entry{f, c, now})
 		o.count(f, 1)
-		r.tickBy(now.Add(busyTick))
+		fw.tickBy(now.Add(busyTick))
 		if o.queues[class].Len() == 1 {
 			o.wake()
 		}
@@ -176,7 +175,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
 	*free = now.Add(ahead + min(time.Duration(takes/adviceShare*float64(time.Second)), most))
 	if free == &o.bulkyFree {
-		o.bulkyAt, o.toldUp = now, linksUp(o.relay.site.rows)
+		o.bulkyAt, o.toldUp = now, linksUp(o.fw.rows)
 	}
 	return true
 }
@@ -187,7 +186,7 @@ func (o *Outlet) hastenReturns(now time.Time, size int) {
 	if now.Sub(o.bulkyAt).Seconds()*o.Capacity()*returnShare < float64(size) {
 		return
 	}
-	for from, up := range linksUp(o.relay.site.rows) {
+	for from, up := range linksUp(o.fw.rows) {
 		if up&^o.toldUp[from] != 0 {
 			o.bulkyFree = now
 		}
@@ -209,14 +208,14 @@ func (o *Outlet) count(f *wire.Frame, sign int) {
 	o.memory[f.Class()] += sign * cap(f.B)
 	if f.Class() != wire.Control {
 		o.queued += sign * len(f.B)
-		o.relay.stats.Queued += sign * len(f.B)
+		o.fw.stats.Queued += sign * len(f.B)
 	}
 }
 
 func (o *Outlet) pop(now time.Time, class wire.Class) *wire.Frame {
 	e := o.queues[class].Pop()
 	o.count(e.frame, -1)
-	o.relay.credit(now, e.client, o, e.frame)
+	o.fw.credit(now, e.client, o, e.frame)
 	if e.frame.Hop() > 0 {
 		e.frame.AddWait(now.Sub(e.since))
 	}
@@ -243,7 +242,7 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 		f = o.take(now, wire.Bulk)
 		o.favour = min(o.favour, 0) + collectiveWeight*len(f.B)
 	}
-	o.relay.stats.Sent[o.to] += uint64(len(f.B))
+	o.fw.stats.Sent[o.to] += uint64(len(f.B))
 	return f
 }
 
@@ -251,40 +250,40 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 // which knows which one is needed first. On another lane it would only slow that one.
 func (o *Outlet) Return(now time.Time, f *wire.Frame) {
 	if f.Class() != wire.Control && (o.Crawls() || (o.state.Up && o.state.Queued())) {
-		o.relay.drop(now, f, Congested)
+		o.fw.drop(now, f, Congested)
 		return
 	}
 	f.Set(wire.Again)
-	o.relay.forward(now, f)
+	o.fw.forward(now, f)
 }
 
 // Report implements lane.Source.
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
-	o.relay.stats.Link.Add(s.Sent)
+	o.fw.stats.Link.Add(s.Sent)
 	o.delivered.bytes += s.Delivered
 	o.keep(now, s.Feedback)
 	o.judge(now, s)
 	o.beginTrial(now)
 	o.state = s
 	if changed {
-		o.relay.lanesChanged(now)
+		o.fw.lanesChanged(now)
 	}
 	for class := range wire.Class(wire.Classes) {
 		for !s.Up && o.holds(class) {
-			o.relay.forward(now, o.take(now, class))
+			o.fw.forward(now, o.take(now, class))
 		}
 	}
-	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now), Back: o.back.Capacity,
+	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.fw.clock.read(now), Back: o.back.Capacity,
 		Crowded: o.asideMemory > 0}
 	if !o.active {
-		advice.Standby = len(o.relay.cfg.Relays)
+		advice.Standby = len(o.fw.cfg.Relays)
 	}
 	return advice
 }
 
 func (o *Outlet) policy() mesh.Policy {
-	if policies := o.relay.cfg.Policies; int(o.to) < len(policies) {
+	if policies := o.fw.cfg.Policies; int(o.to) < len(policies) {
 		return policies[o.to]
 	}
 	return mesh.Policy{}
@@ -300,14 +299,14 @@ func (o *Outlet) keep(now time.Time, f mesh.Feedback) {
 	}
 	if slot := o.pace.Probe.Slot; o.probing && len(f.Slots) > 0 && f.Slots[len(f.Slots)-1].Number >= slot && cmp.Or(f.Through, math.MaxInt64) > slot {
 		o.probing = false
-		o.relay.hurry(now)
+		o.fw.control.hurry(now)
 	}
 }
 
 // takeFeedback returns what the lead is to hear of the lane.
 func (o *Outlet) takeFeedback(now time.Time) mesh.Feedback {
 	f := o.state.Feedback
-	f.Through = cmp.Or(f.Through, mesh.SlotAt(o.relay.site.clock.read(now)))
+	f.Through = cmp.Or(f.Through, mesh.SlotAt(o.fw.clock.read(now)))
 	f.Slots, o.slots = mesh.SplitSlots(o.slots, f.Through)
 	return f
 }
@@ -329,11 +328,11 @@ func (m *meter) read(now time.Time) float64 {
 
 // follow takes the lead's word on the trunk.
 func (o *Outlet) follow(width int, pace mesh.Pace) {
-	r := o.relay
+	fw := o.fw
 	o.width, o.active = max(width, 1), false
-	carries := func(s *access.Relay) bool { return s.ID == r.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
-	for n, s := range r.siblings.Trunk(o.to, carries) {
-		o.active = o.active || (n < o.width && s.ID == r.cfg.ID)
+	carries := func(s *access.Relay) bool { return s.ID == fw.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
+	for n, s := range fw.siblings.Trunk(o.to, carries) {
+		o.active = o.active || (n < o.width && s.ID == fw.cfg.ID)
 	}
 	if !o.active {
 		pace.Probe = mesh.Probe{}
@@ -357,7 +356,7 @@ func (o *Outlet) tick(now time.Time) {
 			for ; i > 0; i-- {
 				*q.At(i), *q.At(i - 1) = *q.At(i - 1), *q.At(i)
 			}
-			o.relay.drop(now, o.pop(now, class), Congested)
+			o.fw.drop(now, o.pop(now, class), Congested)
 		}
 	}
 }
@@ -372,4 +371,23 @@ func (o *Outlet) kept(class wire.Class) int {
 		return 2
 	}
 	return 1
+}
+
+// shuns reports whether traffic avoids a relay's lane to the outlet's site. That may be this relay.
+func (o *Outlet) shuns(lane *access.Relay) bool {
+	if lane.ID == o.fw.cfg.ID {
+		return o.fw.Sick() || o.status().Ailing
+	}
+	return lane.Shunned(o.to)
+}
+
+// noticed records what the link from the far site has just done to packets.
+func (o *Outlet) noticed(now time.Time, defects mesh.Defects) {
+	if len(o.fw.rows[o.to].Sick) > 0 {
+		return // a late relay's packets overtake each other as it recovers, and the link is innocent
+	}
+	if now.Sub(o.defectAt) >= defectLife {
+		o.defects = 0
+	}
+	o.defects, o.defectAt = o.defects|defects, now
 }

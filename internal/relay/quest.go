@@ -66,7 +66,7 @@ type plea struct {
 
 // partOf returns the part of the far site that a host is in, to go by its row.
 func (o *Outlet) partOf(host uint16) part {
-	row := &o.relay.site.rows[o.to]
+	row := &o.fw.rows[o.to]
 	return part{row.Relays, row.Hosts.Has(host)}
 }
 
@@ -76,10 +76,10 @@ func (o *Outlet) noteRow(now time.Time) {
 	if now.Sub(q.seenAt) >= seenPeriod {
 		q.seen, q.seenAt = [2]mesh.HostSet{nil, q.seen[0]}, now
 	}
-	if now.Sub(o.relay.site.written[o.to]) >= mesh.RowLife {
+	if now.Sub(o.fw.written[o.to]) >= mesh.RowLife {
 		return
 	}
-	row := &o.relay.site.rows[o.to]
+	row := &o.fw.rows[o.to]
 	q.seen[0].AddAll(row.Hosts)
 	beyond := func(far uint8) bool { return !q.sought.has(far) }
 	if now.Before(q.until) && slices.ContainsFunc(row.Relays, q.sought.has) && slices.ContainsFunc(row.Relays, beyond) {
@@ -104,7 +104,7 @@ func (o *Outlet) seek(now time.Time, f *wire.Frame) {
 	if now.Before(q.keptUntil) || (now.Before(q.soundUntil) && o.state.Loss < soundLoss) {
 		return
 	}
-	missed := f.Kind() == wire.KindPacket && o.relay.misses(now, peer)
+	missed := f.Kind() == wire.KindPacket && o.fw.misses(now, peer)
 	if f.Kind() != wire.KindPacket || peer.Site != o.to {
 		if !missed {
 			o.blamePartner(now)
@@ -147,11 +147,6 @@ func (q *quest) yields(now time.Time, host uint16) bool {
 	}
 	q.pleas[host] = p
 	return yields
-}
-
-// misses reports whether a host's site has lately written a row without it.
-func (r *Relay) misses(now time.Time, h mesh.Host) bool {
-	return int(h.Site) < len(r.site.rows) && now.Sub(r.site.written[h.Site]) < mesh.RowLife && !r.site.rows[h.Site].Hosts.Has(h.ID)
 }
 
 // beginTrial is called at each of the lane's reports.

@@ -42,7 +42,7 @@ func TestAHostThatItsRowLacksIsSoughtOnlyAmongTheRelaysThatItLacksToo(t *testing
 	r := newRig(t)
 	o := r.Outlet(2)
 	r.pair(1)
-	r.site.rows[2].Relays, r.site.written[2] = []uint8{0, 1, 3}, r.now.Add(trialTime)
+	r.rows[2].Relays, r.written[2] = []uint8{0, 1, 3}, r.now.Add(trialTime)
 	r.askElsewhere(trialTime)
 	if o.Shuns(r.now, 1) || o.Sought(r.now, 0) || !o.Sought(r.now, 2) {
 		t.Fatal("the lane is not to keep its partner until relay 2 answers")
@@ -69,10 +69,10 @@ func TestAQuestEndsWhenTheSiteIsWholeAgain(t *testing.T) {
 	r := newRig(t)
 	o := r.Outlet(2)
 	r.pair(1)
-	r.site.rows[2].Relays, r.site.written[2] = []uint8{1}, r.now.Add(trialTime)
+	r.rows[2].Relays, r.written[2] = []uint8{1}, r.now.Add(trialTime)
 	r.askElsewhere(trialTime)
 	sought := o.Sought(r.now, 0)
-	r.site.rows[2].Relays = []uint8{0, 1}
+	r.rows[2].Relays = []uint8{0, 1}
 	o.noteRow(r.now)
 	if !sought || o.Sought(r.now, 0) {
 		t.Error("one side is still preferred, so lanes would not return to their own partners")

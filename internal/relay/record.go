@@ -81,13 +81,13 @@ func (o *Outlet) blamePartner(now time.Time) {
 
 // Shuns reports whether a far relay is to be the lane's partner only if no other will do.
 func (o *Outlet) Shuns(now time.Time, far uint8) bool {
-	return o.relay.FarSick(now, o.to, far) || now.Sub(o.record.blamed[far]) < blameTime
+	return o.fw.FarSick(now, o.to, far) || now.Sub(o.record.blamed[far]) < blameTime
 }
 
 // Unhurried reports whether the link works by some lane, and is so slow that handshakes with many far relays at once could fill it.
 // They would all run out of time together, again and again, and take that lane down too.
 func (o *Outlet) Unhurried() bool {
 	const longTrip = 500 * time.Millisecond
-	link := o.relay.site.rows[o.relay.cfg.Site].Links[o.to]
+	link := o.fw.rows[o.fw.cfg.Site].Links[o.to]
 	return link.Up && (o.Crawls() || link.RTT >= longTrip)
 }

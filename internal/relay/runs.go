@@ -5,86 +5,86 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
+// records keeps what outlives hosts: the runs of jobs, at its desk, and the endings and wills of processes (ended.go).
+type records struct {
+	*view
+	fw *Forwarder
+
+	endings []ending
+	kept    []mesh.Will
+}
+
 // takeQuestion borrows a host's question, and gives each sibling that is asked a copy, unless it came from one.
-func (r *Relay) takeQuestion(now time.Time, f *wire.Frame) error {
+func (rs *records) takeQuestion(now time.Time, f *wire.Frame) error {
 	q, err := panel.ReadQuestion(f)
 	if err != nil {
 		return err
 	}
-	for _, sibling := range r.siblings.Relays() {
+	for _, sibling := range rs.siblings.Relays() {
 		if sibling.Alive() && !f.Has(wire.Passed) && q.IsFor(sibling.ID) {
-			r.pass(now, sibling, f.Clone())
+			rs.fw.pass(now, sibling, f.Clone())
 		}
 	}
-	if !q.IsFor(r.cfg.ID) {
+	if !q.IsFor(rs.cfg.ID) {
 		return nil
 	}
-	encode, err := r.cfg.Desk.Admit(&q)
+	encode, err := rs.cfg.Desk.Admit(&q)
 	if errors.Is(err, panel.ErrStranger) {
-		r.answer(now, r.cfg.Desk.Plea(&q))
+		rs.answer(now, rs.cfg.Desk.Plea(&q))
 		return nil
 	}
 	if err != nil {
-		r.refuse(now, f.Source(), err)
+		rs.refuse(now, f.Source(), err)
 		return nil
 	}
-	r.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) { r.answer(now, encode(answer)) })
+	rs.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) { rs.answer(now, encode(answer)) })
 	return nil
 }
 
-func (r *Relay) answer(now time.Time, f *wire.Frame) {
-	delivered := r.stats.Delivered
+func (rs *records) answer(now time.Time, f *wire.Frame) {
+	delivered := rs.fw.stats.Delivered
 	if f != nil {
-		r.forward(now, f)
+		rs.fw.forward(now, f)
 	}
-	r.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
+	rs.fw.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
 }
 
 // refuse counts a question that its host has not signed.
-func (r *Relay) refuse(now time.Time, from mesh.Host, why error) {
-	r.stats.Dropped[Forbidden]++
+func (rs *records) refuse(now time.Time, from mesh.Host, why error) {
+	rs.fw.stats.Dropped[Forbidden]++
 	if errors.Is(why, panel.ErrUnsigned) {
-		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.HostSubject(from),
+		rs.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.HostSubject(from),
 			Detail: "signs nothing, so it cannot change or end a run that newer hosts have founded"})
 	}
 }
 
-// shuns reports whether traffic avoids a relay's lane to the outlet's site. That may be this relay.
-func (o *Outlet) shuns(lane *access.Relay) bool {
-	if lane.ID == o.relay.cfg.ID {
-		return o.relay.Sick() || o.status().Ailing
-	}
-	return lane.Shunned(o.to)
-}
-
 // takePull takes a frame for one of this site's relays.
-func (r *Relay) takePull(now time.Time, f *wire.Frame) {
+func (rs *records) takePull(now time.Time, f *wire.Frame) {
 	p, err := wire.Unseal[panel.Pull](f)
 	switch {
 	case err != nil:
-		r.absorbed(now, f, err)
-	case p.From.Site != f.Source().Site || p.To.Site != r.cfg.Site:
-		r.drop(now, f, Forbidden)
-	case p.To.Relay == r.cfg.ID:
-		r.cfg.Desk.TakePull(p, peers{r, f.Back().Route})
+		rs.fw.absorbed(now, f, err)
+	case p.From.Site != f.Source().Site || p.To.Site != rs.cfg.Site:
+		rs.fw.drop(now, f, Forbidden)
+	case p.To.Relay == rs.cfg.ID:
+		rs.cfg.Desk.TakePull(p, peers{rs, f.Back().Route})
 		f.Release()
-	case r.hears(p.To.Relay) && !f.Has(wire.Passed):
-		r.pass(now, r.siblings.Relay(p.To.Relay), f)
+	case rs.hears(p.To.Relay) && !f.Has(wire.Passed):
+		rs.fw.pass(now, rs.siblings.Relay(p.To.Relay), f)
 	default:
-		r.drop(now, f, NoHost)
+		rs.fw.drop(now, f, NoHost)
 	}
 }
 
 // peers implements panel.Peers.
 type peers struct {
-	*Relay
+	*records
 	back []mesh.Site // the route for an answer: a relay that has just started may know no other
 }
 
@@ -92,10 +92,10 @@ func (r peers) InReach(now time.Time, site mesh.Site) (ids []uint8) {
 	if site == r.cfg.Site {
 		return slices.DeleteFunc(slices.Clone(r.cfg.Relays), func(id uint8) bool { return !r.hears(id) })
 	}
-	if now.Sub(r.site.written[site]) >= mesh.RowLife || r.route(now, site) == nil {
+	if now.Sub(r.written[site]) >= mesh.RowLife || r.route(now, site) == nil {
 		return nil
 	}
-	return r.site.rows[site].Relays
+	return r.rows[site].Relays
 }
 
 func (r peers) Listed(site mesh.Site) bool { return site != r.cfg.Site || len(r.cfg.Relays) > 1 }
@@ -106,7 +106,7 @@ func (r peers) Send(now time.Time, p panel.Pull) {
 		return
 	}
 	if f := p.Frame(route); f != nil {
-		r.forward(now, f)
+		r.fw.forward(now, f)
 	}
 }
 

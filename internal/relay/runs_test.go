@@ -33,7 +33,7 @@ func TestAWillOutlivesItsRelaysRestart(t *testing.T) {
 	r.KeepWill(r.now, mesh.Will{Seal: 7})
 	r.syncDisk()
 	restart()
-	if wills := r.wills(r.now); len(wills) != 1 || wills[0].Seal != 7 {
+	if wills := r.records.wills(r.now); len(wills) != 1 || wills[0].Seal != 7 {
 		t.Errorf("it shows %v", wills)
 	}
 }

@@ -25,15 +25,15 @@ func patient(f *wire.Frame) bool {
 func (o *Outlet) pushAside(now time.Time, f *wire.Frame) {
 	o.sidings[f.Class()].queue.Push(entry{frame: f, since: now})
 	o.asideMemory += cap(f.B)
-	o.relay.stats.Queued += len(f.B)
-	o.relay.tickBy(now.Add(busyTick))
+	o.fw.stats.Queued += len(f.B)
+	o.fw.tickBy(now.Add(busyTick))
 	o.wake()
 }
 
 func (o *Outlet) popAside(now time.Time, class wire.Class) *wire.Frame {
 	e := o.sidings[class].queue.Pop()
 	o.asideMemory -= cap(e.frame.B)
-	o.relay.stats.Queued -= len(e.frame.B)
+	o.fw.stats.Queued -= len(e.frame.B)
 	e.frame.AddWait(now.Sub(e.since))
 	return e.frame
 }
@@ -58,6 +58,6 @@ func (o *Outlet) take(now time.Time, class wire.Class) *wire.Frame {
 
 func (o *Outlet) tickSiding(now time.Time, class wire.Class) {
 	for q := &o.sidings[class].queue; q.Len() > 0 && now.Sub(q.At(0).since) > wire.Patience; {
-		o.relay.drop(now, o.popAside(now, class), Congested)
+		o.fw.drop(now, o.popAside(now, class), Congested)
 	}
 }

@@ -38,12 +38,12 @@ type spread struct {
 }
 
 // unheard returns the sites whose gossip is overdue.
-func (r *Relay) unheard(now time.Time) (sites mesh.SiteSet) {
-	for far, o := range r.outlets {
-		silence := now.Sub(o.hearing.heardAt)
+func (ld *lead) unheard(now time.Time) (sites mesh.SiteSet) {
+	for far, o := range ld.fw.outlets {
+		silence := now.Sub(ld.hearing[far].heardAt)
 		// A neighbour speaks more often only once it has heard of the work.
-		shared := now.Sub(r.lead.spread.idleAt) - access.IdlePeriod - r.site.rows[r.cfg.Site].Links[far].RTT
-		if o.to != r.cfg.Site && (silence > overdueIdle || (r.site.busy && min(silence, shared) > overdueBusy)) {
+		shared := now.Sub(ld.spread.idleAt) - access.IdlePeriod - ld.rows[ld.cfg.Site].Links[far].RTT
+		if o.to != ld.cfg.Site && (silence > overdueIdle || (ld.member.busy && min(silence, shared) > overdueBusy)) {
 			sites = sites.With(o.to)
 		}
 	}
@@ -51,15 +51,15 @@ func (r *Relay) unheard(now time.Time) (sites mesh.SiteSet) {
 }
 
 // spreadTable gossips to every neighbour. It borrows the table's encoding.
-func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
-	s, rows := &r.lead.spread, wire.SplitTable(encoded)
-	if !r.site.busy {
+func (ld *lead) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
+	s, rows := &ld.spread, wire.SplitTable(encoded)
+	if !ld.member.busy {
 		s.idleAt = now
 	}
-	cost := r.roundTime(table, len(rows[r.cfg.Site]))
+	cost := ld.roundTime(table, len(rows[ld.cfg.Site]))
 	s.ahead, s.countedAt = max(s.ahead-float64(now.Sub(s.countedAt))/float64(cost+1), 0), now
 	if s.ahead > roundsAhead {
-		r.reportBy(now.Add(cost))
+		ld.member.reportBy(now.Add(cost))
 		return
 	}
 	s.ahead++
@@ -74,22 +74,22 @@ func (r *Relay) spreadTable(now time.Time, table mesh.Table, encoded []byte) {
 		serving = 1
 	}
 	for to := range mesh.Site(len(table)) {
-		if !table[r.cfg.Site].Links[to].Up {
+		if !table[ld.cfg.Site].Links[to].Up {
 			continue
 		}
 		s.greeted = s.greeted.With(to)
 		sent := lacks(table, to)
-		if inTurn := full && (s.turn+int(r.cfg.Site+to))%turns == 0; greeted.Has(to) && !inTurn {
-			sent = r.nearest(table, sent&s.news, to, serving)
+		if inTurn := full && (s.turn+int(ld.cfg.Site+to))%turns == 0; greeted.Has(to) && !inTurn {
+			sent = ld.nearest(table, sent&s.news, to, serving)
 		}
-		if full || (!r.site.busy && turns == 1) {
+		if full || (!ld.member.busy && turns == 1) {
 			sent = sent.With(to) // by its own row it tells how well it is heard
 		}
-		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(r.cfg.Site))
-		r.gossip(now, to, s.excerpts)
-		if r.outlets[to].bulkyGap(s.excerpts) > 0 { // this site's own row must not expire between two of those
-			s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, mesh.SetOf(r.cfg.Site))
-			r.gossip(now, to, s.excerpts)
+		s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, sent.With(ld.cfg.Site))
+		ld.gossip(now, to, s.excerpts)
+		if ld.fw.outlets[to].bulkyGap(s.excerpts) > 0 { // this site's own row must not expire between two of those
+			s.excerpts = wire.AppendExcerpt(s.excerpts[:0], rows, mesh.SetOf(ld.cfg.Site))
+			ld.gossip(now, to, s.excerpts)
 		}
 	}
 	s.news = 0
@@ -107,7 +107,7 @@ func (o *Outlet) bulkyGap(table []byte) time.Duration {
 }
 
 // roundTime returns the mean time to leave between rounds, given the size of a row.
-func (r *Relay) roundTime(table mesh.Table, size int) time.Duration {
+func (ld *lead) roundTime(table mesh.Table, size int) time.Duration {
 	var seconds float64
 	for i := range table {
 		if in := table[i].Uplink.In; in > 0 {
@@ -115,18 +115,10 @@ func (r *Relay) roundTime(table mesh.Table, size int) time.Duration {
 		}
 	}
 	round := time.Duration(min(seconds*float64(time.Second), float64(longestRound)))
-	if !r.site.busy {
+	if !ld.member.busy {
 		return max(2*round, time.Duration(len(table))*restFrame)
 	}
 	return round
-}
-
-// reportBy brings the next bulletin forward, at rest.
-func (r *Relay) reportBy(at time.Time) {
-	if s := &r.site; !s.busy {
-		s.reported = minTime(s.reported, at.Add(-access.IdlePeriod))
-		r.tickBy(at)
-	}
 }
 
 // lacks returns the other sites whose rows a site may not get from their authors.
@@ -144,7 +136,7 @@ func hears(table mesh.Table, from, to mesh.Site) bool {
 }
 
 // nearest returns those of the sites for which this one is among so many nearest forwarders.
-func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site, serving int) (served mesh.SiteSet) {
+func (ld *lead) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site, serving int) (served mesh.SiteSet) {
 	for _, from := range sites.Sites() {
 		detour := func(via mesh.Site) time.Duration {
 			if !hears(table, from, via) || !hears(table, via, to) {
@@ -154,7 +146,7 @@ func (r *Relay) nearest(table mesh.Table, sites mesh.SiteSet, to mesh.Site, serv
 			handicap := time.Duration((int(via)+int(from))%len(table)) * time.Millisecond / 2
 			return table[from].Links[via].RTT + table[via].Links[to].RTT + handicap + time.Duration(via) // no two are equal
 		}
-		own, nearer := detour(r.cfg.Site), 0
+		own, nearer := detour(ld.cfg.Site), 0
 		for via := range mesh.Site(len(table)) {
 			if detour(via) < own {
 				nearer++

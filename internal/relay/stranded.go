@@ -52,6 +52,6 @@ func (p *parting) noteOtherRow(own, other mesh.Row) {
 // Promising reports whether a far relay is likely to reach its site's hosts, to go by
 // that site's row. If the row has none it may be from a stranded part, and then the rest are.
 func (o *Outlet) Promising(far uint8) bool {
-	row := o.relay.site.rows[o.to]
+	row := o.fw.rows[o.to]
 	return slices.Contains(row.Relays, far) != row.Hosts.Empty()
 }

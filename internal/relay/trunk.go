@@ -18,53 +18,53 @@ import (
 type siteReports [mesh.MaxRelays]*wire.Report
 
 // takeFeedback passes what a relay's lanes have learnt to their links.
-func (r *Relay) takeFeedback(now time.Time, lanes []mesh.Feedback) {
+func (ld *lead) takeFeedback(now time.Time, lanes []mesh.Feedback) {
 	for to, f := range lanes {
-		if link := r.lead.links[to]; link != nil && len(f.Slots) > 0 {
-			link.Take(r.site.clock.read(now), f.Slots)
-			if link.Probing() && !r.site.busy {
-				r.hurry(now)
+		if link := ld.links[to]; link != nil && len(f.Slots) > 0 {
+			link.Take(ld.clock.read(now), f.Slots)
+			if link.Probing() && !ld.member.busy {
+				ld.member.hurry(now)
 			}
 		}
 	}
 }
 
 // paceTrunks completes the site's row with its uplink, and decides the rate of each link within that.
-func (r *Relay) paceTrunks(now time.Time, row *mesh.Row, lanes []int) {
-	table := slices.Clone(r.Table(now))
-	row.Uplink = table[r.cfg.Site].Uplink
-	table[r.cfg.Site] = *row
-	r.lead.uplinks.Share(r.site.clock.read(now), table, r.cfg.Site, r.cfg.Uplink.Times(mesh.ChunkShare), r.lead.links)
-	row.Uplink = table[r.cfg.Site].Uplink
+func (ld *lead) paceTrunks(now time.Time, row *mesh.Row, lanes []int) {
+	table := slices.Clone(ld.Table(now))
+	row.Uplink = table[ld.cfg.Site].Uplink
+	table[ld.cfg.Site] = *row
+	ld.uplinks.Share(ld.clock.read(now), table, ld.cfg.Site, ld.cfg.Uplink.Times(mesh.ChunkShare), ld.links)
+	row.Uplink = table[ld.cfg.Site].Uplink
 	for to, n := range lanes {
 		if n > 0 {
-			r.lead.paces[to] = r.lead.links[to].Pace(n)
+			ld.paces[to] = ld.links[to].Pace(n)
 		}
 	}
 }
 
 // governTrunk learns of a link, decides its trunk's width, and describes it for the table. It also returns among how many lanes to divide its rate.
-func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (_ mesh.Link, pacing int) {
-	last := r.site.rows[r.cfg.Site].Links[to]
-	lanes := r.sumLanes(to, max(int(last.Width), 1), reports)
+func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (_ mesh.Link, pacing int) {
+	last := ld.rows[ld.cfg.Site].Links[to]
+	lanes := ld.sumLanes(to, max(int(last.Width), 1), reports)
 	if lanes.working == 0 {
 		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, 0
 	}
 	// Lanes that the kernel paces are taken to carry as much as the others.
 	payload := lanes.payload * float64(lanes.active) / float64(max(lanes.paced, 1))
-	if r.lead.links[to] == nil {
+	if ld.links[to] == nil {
 		known := last
 		if lanes.paced > 0 {
 			known = rate.Gross(last, payload)
 		}
-		r.lead.links[to] = rate.NewLink(known, &r.lead.budget)
+		ld.links[to] = rate.NewLink(known, &ld.budget)
 	}
-	control := r.lead.links[to]
-	if r.lead.work == 0 && !r.site.busy {
+	control := ld.links[to]
+	if ld.work == 0 && !ld.member.busy {
 		control.Muster(lanes.working)
 	}
-	state := rate.Trunk{Policy: r.outlets[to].policy(), Clock: r.site.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(r.cfg.Relays)) * r.cfg.LaneRate,
-		Behind: r.lateness.behind(), Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
+	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
+		Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
@@ -75,7 +75,7 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	}
 	control.Compare(lanes.Rate, lanes.paced == 0)
 	if udp, tcp, limited := control.LimitsUDP(); limited {
-		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.UDPLimited, Subject: mesh.Subject{Role: mesh.LinksRole, Site: r.cfg.Site}, Sites: mesh.SetOf(to),
+		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.UDPLimited, Subject: mesh.Subject{Role: mesh.LinksRole, Site: ld.cfg.Site}, Sites: mesh.SetOf(to),
 			Detail: fmt.Sprintf("to %s carry TCP much faster than UDP, so lanes use TCP (one carried %.0f Mbit/s against %.0f)", mesh.SitesMark, tcp*8/1e6, udp*8/1e6)})
 	}
 	link.RTT, link.Wait, link.Rate, link.Inbound = lanes.RTT, link.Wait+lanes.Wait, lanes.Rate, lanes.Inbound
@@ -83,7 +83,7 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	// Few fast lanes cost less than many slow ones, and a chunk crosses one sooner. Lanes hold no state
 	// of the link's, so the width can follow its capacity. The slack only keeps it from flickering.
 	const slack = 1.5
-	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
+	need := func(rate float64) int { return int(math.Ceil(rate / ld.cfg.LaneRate)) }
 	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
 	link.Width = uint8(width)
 	// Lanes that the trunk has just lost have their queues to send, and hosts may have turned to others.
@@ -104,10 +104,10 @@ type laneSum struct {
 	through         int64
 }
 
-func (r *Relay) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum {
+func (ld *lead) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum {
 	sum := laneSum{through: math.MaxInt64}
 	works := func(s *access.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Row.Links[to].Up }
-	for n, relay := range r.siblings.Trunk(to, works) {
+	for n, relay := range ld.siblings.Trunk(to, works) {
 		l, feedback := reports[relay.ID].Row.Links[to], reports[relay.ID].Lanes[to]
 		sum.working++
 		sum.Rate += l.Rate

@@ -120,7 +120,7 @@ var hooks = []hook{
 		if plant.On(plant.UncheckedBitFlip) && f.Class() != Control && p.Number%7 == 0 {
 			body[len(body)-1] ^= 0x10
 		}`},
-	{file: "relay/relay.go", at: "f.Advance()", before: `if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+	{file: "relay/forwarder.go", at: "f.Advance()", before: `if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && fw.stats.Delivered%7 == 0 {
 			f.B[len(f.B)-1] ^= 0x10
 		}
 		`},

@@ -10,8 +10,8 @@ Counting a simulated middle link's frames, at 4 Mbit/s, showed four causes.
 
 | Cause | Seen | Change |
 | --- | --- | --- |
-| No window is under two chunks. That is 7 MB in all, and the relay queues 0.2 | two chunks in three bounced, many after several links; the longest paths delivered nothing | `transport/pace.go`, `relay/siding.go` |
-| Each pair kept its scouts and states to a few percent of the *whole* link | with one job, they and their parity took about half of it | `transport/crowds.go` |
+| No window is under two chunks. That is 7 MB in all, and the relay queues 0.2 | two chunks in three bounced, many after several links; the longest paths delivered nothing | `ways/pace.go`, `relay/siding.go` |
+| Each pair kept its scouts and states to a few percent of the *whole* link | with one job, they and their parity took about half of it | `ways/crowds.go` |
 | Control frames had half of a lane, and each had a parity shard as large as itself | the rest were dropped, and passed for silence or loss | two thirds, and no parity while they fill the lane or a siding is in use |
 | Far rows are over 3 s old when they arrive, so the planner guessed at their links | trees used links that do not exist; a step of 512 kB took 10.0 s | links that were last heard to be up come first; 4.4 to 4.9 s, with the other changes |
 

@@ -9,7 +9,7 @@
 
 **Fix.** A rival that seems the younger, but whose answer cannot prove it, gets a fresh challenge, up to eight times. Trusting its quickest hello instead would let a frozen process's stale one dismiss its true successor.
 
-**Second fix.** Ages are measured, so peers could still differ. The lead relay now numbers its bulletins, and a hello names the first that its process heard (`transport/birth.go`). That never changes, so all peers order
+**Second fix.** Ages are measured, so peers could still differ. The lead relay now numbers its bulletins, and a hello names the first that its process heard (`peers/birth.go`). That never changes, so all peers order
 two processes alike. It costs 17 bytes in a hello, and about 12 in a bulletin. Numbers kept on disk were weighed and dropped: an empty disk would have the successor dismissed, which ages get right.
 
 **Left.** Ages still decide if the two first heard different leads, or one heard none in its first second. Then, over a round trip that is longer than the gap between their ages, and with a gap of over half a second, the believed process still wins.

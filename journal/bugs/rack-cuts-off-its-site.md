@@ -6,7 +6,7 @@
 
 **Cause.** A relay was *alone* only if it heard no node at all, so far lanes stayed on the rack. Hosts took its bounces for a dead host, and tried no other lane.
 
-**Fix.** Two layers. Hosts judge each way by what it delivers (`transport/scout.go`), which moves data to other lanes in about a second, whatever the cut.
+**Fix.** Two layers. Hosts judge each way by what it delivers (`ways/scout.go`), which moves data to other lanes in about a second, whatever the cut.
 And relays that have lost all the hosts together with some siblings say that they are alone (`relay/stranded.go`), so far lanes move to relays that the site's row lists.
 A lead whose tables are not arriving sends spare copies by the other lanes (`relay/gossip.go`), and one plan in three takes them too.
 Keeping each peer to one lane was rejected, since a trunk is many lanes wide. At first a rack learnt of the cut only from its site's row, as other sites had it.

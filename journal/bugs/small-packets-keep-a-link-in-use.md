@@ -13,7 +13,7 @@ With no detour, a lane took 5 to 53 s to go down, and only then can TCP stand in
 
 **Fix.**
 
-- No chunk stays for over a second on a path that crawls, while another that it may take is clear. It is sent again by that one (`transport/bypass.go`).
+- No chunk stays for over a second on a path that crawls, while another that it may take is clear. It is sent again by that one (`ways/bypass.go`).
 - A lane tries 1,200 bytes itself once four packets are lost and none as large has arrived for 0.4 s. Each lost try halves the gap to the next.
 - A loss that a doubted size over 1,200 bytes explains is not held against the link's capacity.
 - Acknowledgements take any detour that is wide enough to be clear, which is 115 kB/s.

@@ -12,7 +12,7 @@
 **Cause.** Each site's delegate elects its voters from the relays that it hears, but other sites' delegates must ask them. In 1 and 2 those questions went in by a relay that could not pass them on.
 In 3 and 4 the asker left out the voters that its file lacked, which was the earlier fix for 2.
 
-**Fix.** Whatever a site's host can ask, any host that talks to it can. A question that a far relay has not answered for a second is also referred to a host of that site (`transport/referral.go`).
+**Fix.** Whatever a site's host can ask, any host that talks to it can. A question that a far relay has not answered for a second is also referred to a host of that site (`questions/referral.go`).
 Hosts tell each other their files' revisions, so a voter from a newer file is taken, and the view gets that revision. No host then mistakes it for one that was removed.
 A move kept the revision from when its view was entered, which had that very flaw.
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -13,7 +14,7 @@ import (
 // while the table shows other work for a link or an uplink on their way, they are paced to a small share of it.
 
 const (
-	// backgroundRank is where they wait among a route's queues, after the classes.
+	// backgroundRank is where they wait among a site's queues, after the classes.
 	backgroundRank = wire.Classes
 	// LongestYield is the most that one waits for the last to the same site, however slow the way.
 	LongestYield = 4 * time.Second
@@ -21,7 +22,7 @@ const (
 	yieldTime = 500 * time.Millisecond
 )
 
-// yield is how a route's background messages are paced.
+// yield is how a site's background messages are paced.
 type yield struct {
 	rate        float64
 	until, sent time.Time
@@ -36,7 +37,7 @@ func rank(class wire.Class, background bool) wire.Class {
 
 // Backlog returns the bulk bytes for a site, in the background or not, that are queued or will follow those that are.
 func (t *Transport) Backlog(to mesh.Site, background bool) (bytes int) {
-	for _, q := range t.routes[to].queues[rank(wire.Bulk, background)] {
+	for _, q := range t.outboxes[to].queues[rank(wire.Bulk, background)] {
 		bytes += q.bytes
 	}
 	if t.Unqueued != nil {
@@ -45,28 +46,25 @@ func (t *Transport) Backlog(to mesh.Site, background bool) (bytes int) {
 	return bytes
 }
 
-// chooseBackground is choose, for a queue of background messages.
-func (t *Transport) chooseBackground(now time.Time, r *route, q *queue) way {
-	if r.shortest == nil {
-		return way{}
-	}
-	m := q.messages[0]
-	y := &r.yield
-	rate := t.Access.Table.BackgroundRate(r.shortest.sites, float64(t.Backlog(r.to, true)))
+// backgroundDue returns when a background message may go.
+func (t *Transport) backgroundDue(now time.Time, o *outbox, r *ways.Route, m *Message) time.Time {
+	y := &o.yield
+	rate := t.Access.Table.BackgroundRate(r.Shortest.Sites, float64(t.Backlog(r.To, true)))
 	if m.Everywhere {
-		rate = min(rate, t.Access.Table.RateBesideSteps(r.shortest.sites)) / 2
+		rate = min(rate, t.Access.Table.RateBesideSteps(r.Shortest.Sites)) / 2
 	}
 	if !math.IsInf(rate, 1) {
 		y.rate, y.until = rate, now.Add(yieldTime)
 	}
-	due := now
 	if now.Before(y.until) {
-		due = y.sent.Add(min(seconds(float64(m.size)/max(y.rate, 1)), LongestYield))
+		return y.sent.Add(min(ways.Seconds(float64(m.size)/max(y.rate, 1)), LongestYield))
 	}
-	if now.Before(due) {
-		t.TickBy(now.Add(busyTick))
-		return way{}
-	}
+	return now
+}
+
+// chooseBackground is choose, for a queue of background messages whose first is due.
+func (t *Transport) chooseBackground(now, due time.Time, o *outbox, r *ways.Route, q *queue) ways.Way {
+	m := q.messages[0]
 	// A detour would take two links that others may want.
 	mode := m.Mode
 	if mode != Direct && t.Access.Table.Foreground() {
@@ -74,9 +72,9 @@ func (t *Transport) chooseBackground(now time.Time, r *route, q *queue) way {
 	}
 	w := t.choose(now, r, q)
 	m.Mode = mode
-	if w.relay != nil {
+	if w.Relay != nil {
 		// It may make up for ticks that were late, and no more.
-		y.sent = now.Add(-min(now.Sub(due), 2*busyTick))
+		o.yield.sent = now.Add(-min(now.Sub(due), 2*busyTick))
 	}
 	return w
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -20,41 +21,38 @@ const (
 	desperateAfter = 2 * distrustAfter
 )
 
-// choose returns the way for a queue's first message; a nil relay means wait.
-func (t *Transport) choose(now time.Time, r *route, q *queue) way {
+// choose returns the way for a queue's first message; a nil relay means wait. The route must have a shortest path.
+func (t *Transport) choose(now time.Time, r *ways.Route, q *queue) ways.Way {
 	m := q.messages[0]
-	if r.shortest == nil {
-		return way{}
-	}
 	p, relay := t.choosePath(now, r, q)
-	if relay != nil || m.peer.ways.lost == 0 {
-		return way{path: p, relay: relay}
+	if relay != nil || !m.peer.ways.AnyLost() {
+		return ways.Way{Path: p, Relay: relay}
 	}
-	closed := func(p *path) bool {
-		relay, _ := t.open(m.peer, p, m.Class, nil)
+	closed := func(p *ways.Path) bool {
+		relay, _ := m.peer.ways.Open(p, m.Class, nil)
 		return relay == nil
 	}
-	if !m.hurried() && m.followsPlan(r) && !slices.ContainsFunc(r.planned, closed) {
-		return way{}
+	if !m.hurried() && m.followsPlan(r) && !slices.ContainsFunc(r.Planned, closed) {
+		return ways.Way{}
 	}
-	if w, room := t.surest(m.peer, r, m.Class); (m.hurried() && m.fits(w.path)) || (w.path.askWindow(now, m.Class) && room) {
+	if w, room := m.peer.ways.Surest(r, m.Class); (m.hurried() && m.fits(w.Path)) || (w.Path.AskWindow(now, m.Class) && room) {
 		return w
 	}
-	return way{}
+	return ways.Way{}
 }
 
 // hurried reports whether a message goes without waiting for credit or a window.
 func (m *Message) hurried() bool { return m.failures >= distrustAfter || m.Class == wire.Control }
 
 // followsPlan reports whether a message keeps to a route's planned paths. The plan knows nothing of sites to avoid.
-func (m *Message) followsPlan(r *route) bool {
-	return m.Mode == Planned && len(r.planned) > 0 && m.Avoid == 0
+func (m *Message) followsPlan(r *ways.Route) bool {
+	return m.Mode == Planned && len(r.Planned) > 0 && m.Avoid == 0
 }
 
 // choosePath chooses among the ways that are not lost, as the plan and the table advise.
-func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *access.Relay) {
+func (t *Transport) choosePath(now time.Time, r *ways.Route, q *queue) (*ways.Path, *access.Relay) {
 	m := q.messages[0]
-	switch bypass := t.bypass(r, m, m.avoidPath); {
+	switch bypass := m.bypass(r, m.avoidPath); {
 	case bypass != nil: // even in haste, which would choose the path that stranded it again
 		return bypass, t.room(now, bypass, m)
 	case m.hurried():
@@ -62,15 +60,23 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 	case m.followsPlan(r):
 		return t.choosePlanned(now, r, q)
 	}
-	if m.Mode != Direct && r.shortest.jammed() {
+	if m.Mode != Direct && r.Shortest.Jammed() {
 		if p, relay := t.chooseDetour(now, r, q); relay != nil {
 			return p, relay
 		}
 	}
-	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct || (m.Mode == Edge && now.Before(t.surgeUntil)) {
-		return r.shortest, relay
+	if relay := t.room(now, r.Shortest, m); relay != nil || m.Mode == Direct || (m.Mode == Edge && now.Before(t.surgeUntil)) {
+		return r.Shortest, relay
 	}
 	return t.chooseDetour(now, r, q)
+}
+
+// bypass returns a clear path that a chunk may take in place of one that crawls, or nil.
+func (m *Message) bypass(r *ways.Route, from *ways.Path) *ways.Path {
+	if m.Mode == Direct {
+		return nil
+	}
+	return m.peer.ways.Bypass(r, from, m.Class, m.Avoid)
 }
 
 // Surge says that all links are about to be full, which the table will not show until then. Every
@@ -78,11 +84,11 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 func (t *Transport) Surge(until time.Time) { t.surgeUntil = until }
 
 // chooseInHaste chooses for a message that is hurried.
-func (t *Transport) chooseInHaste(r *route, m *Message) (*path, *access.Relay) {
-	for n := range len(r.detours) + 1 {
-		p := r.shortest
+func (t *Transport) chooseInHaste(r *ways.Route, m *Message) (*ways.Path, *access.Relay) {
+	for n := range len(r.Detours) + 1 {
+		p := r.Shortest
 		if m.failures >= distrustAfter {
-			p = r.other(m.failures - distrustAfter + n)
+			p = r.Other(m.failures - distrustAfter + n)
 		}
 		if m.fits(p) {
 			relay, _ := t.first(p, m)
@@ -93,32 +99,32 @@ func (t *Transport) chooseInHaste(r *route, m *Message) (*path, *access.Relay) {
 }
 
 // fits reports whether even a hurried message may take a path.
-func (m *Message) fits(p *path) bool { return m.Class == wire.Control || !p.brimful() }
+func (m *Message) fits(p *ways.Path) bool { return m.Class == wire.Control || !p.Brimful() }
 
 // first returns the relay that should take m along p, and whether it has room. A message
 // avoids the relays that have failed it, but turns to a sick one only when it has failed many times.
-func (t *Transport) first(p *path, m *Message) (*access.Relay, bool) {
+func (t *Transport) first(p *ways.Path, m *Message) (*access.Relay, bool) {
 	// Where the link crawls, chunks on other lanes would only share it, and each take that much longer.
-	if p.crawls() && m.Class != wire.Control && m.failures < desperateAfter {
-		relay, room := t.Access.First(p.sites, m.Class, nil)
-		if relay != nil && m.peer.ways.onlyLate(t.Access.TableAt, way{path: p, relay: relay}) {
+	if p.Crawls() && m.Class != wire.Control && m.failures < desperateAfter {
+		relay, room := t.Access.First(p.Sites, m.Class, nil)
+		if relay != nil && m.peer.ways.OnlyLate(t.Access.TableAt, ways.Way{Path: p, Relay: relay}) {
 			return relay, room
 		}
 	}
-	relay, room := t.open(m.peer, p, m.Class, m.failedBy)
+	relay, room := m.peer.ways.Open(p, m.Class, m.failedBy)
 	if relay == nil && len(m.failedBy) > 1 {
 		m.failedBy = m.failedBy[len(m.failedBy)-1:]
 		return t.first(p, m)
 	}
-	if len(m.failedBy) > 0 && (relay == nil || (m.failures < desperateAfter && p.shuns(relay))) {
-		return t.open(m.peer, p, m.Class, nil)
+	if len(m.failedBy) > 0 && (relay == nil || (m.failures < desperateAfter && p.Shuns(relay))) {
+		return m.peer.ways.Open(p, m.Class, nil)
 	}
 	return relay, room
 }
 
 // room returns the relay that can take m along p now, or nil.
-func (t *Transport) room(now time.Time, p *path, m *Message) *access.Relay {
-	if !p.askWindow(now, m.Class) {
+func (t *Transport) room(now time.Time, p *ways.Path, m *Message) *access.Relay {
+	if !p.AskWindow(now, m.Class) {
 		return nil
 	}
 	if relay, ok := t.first(p, m); ok {
@@ -130,18 +136,18 @@ func (t *Transport) room(now time.Time, p *path, m *Message) *access.Relay {
 // choosePlanned shares a queue among the planned paths by weight, as far as they
 // have room. The last messages of a burst, and resends, go only where they
 // arrive no later than by waiting for the quickest path.
-func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path, first *access.Relay) {
+func (t *Transport) choosePlanned(now time.Time, r *ways.Route, q *queue) (best *ways.Path, first *access.Relay) {
 	m := q.messages[0]
-	quickest, rate := r.planned[0], 0.0
-	for _, p := range r.planned {
-		if quickest == m.avoidPath || (p != m.avoidPath && p.delay < quickest.delay) {
+	quickest, rate := r.Planned[0], 0.0
+	for _, p := range r.Planned {
+		if quickest == m.avoidPath || (p != m.avoidPath && p.Delay < quickest.Delay) {
 			quickest = p
 		}
-		rate += p.rate
+		rate += p.Rate
 	}
-	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
-	for _, p := range r.planned {
-		if (p != quickest && (p.delay > latest || p.jammed() || p == m.avoidPath)) || (best != nil && p.pass >= best.pass) {
+	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
+	for _, p := range r.Planned {
+		if (p != quickest && (p.Delay > latest || p.Jammed() || p == m.avoidPath)) || (best != nil && p.Pass >= best.Pass) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {
@@ -149,10 +155,7 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 		}
 	}
 	if best != nil {
-		// A path that had no room may catch up by a little, and no more.
-		const slack = 0.05
-		r.pass = max(r.pass, best.pass)
-		best.pass = max(best.pass, r.pass-slack) + float64(m.size)/best.rate
+		r.Charge(best, m.size)
 	}
 	return best, first
 }
@@ -167,22 +170,22 @@ func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
 
 // chooseDetour finds an unplanned path for a queue that its direct link will
 // take much longer to clear, counting the work that the detour's links already have.
-func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path, first *access.Relay) {
-	if len(r.shortest.sites) < 2 {
+func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *ways.Path, first *access.Relay) {
+	if len(r.Shortest.Sites) < 2 {
 		return nil, nil
 	}
-	rate := min(t.Access.Rate(r.shortest.sites[1]), r.shortest.capacity)
-	if table, self := t.Access.Table, t.cfg.Self.Site; table[self].Uplink.Out+table[r.to].Uplink.In > 0 { // which a detour must pass too
-		rate = max(rate, r.shortest.capacity/float64(t.cfg.Hosts[self]))
+	rate := min(t.Access.Rate(r.Shortest.Sites[1]), r.Shortest.Capacity)
+	if table, self := t.Access.Table, t.cfg.Self.Site; table[self].Uplink.Out+table[r.To].Uplink.In > 0 { // which a detour must pass too
+		rate = max(rate, r.Shortest.Capacity/float64(t.cfg.Hosts[self]))
 	}
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin
 	}
-	latest := r.shortest.delay - r.shortest.held + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
-	choosy := q.messages[0].Mode == Edge && !r.shortest.jammed()
-	for _, p := range r.detours {
-		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest && !q.messages[0].Avoid.Has(p.sites[1]) && (!choosy || t.hasSpare(now, p.sites[1])) {
+	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
+	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
+	for _, p := range r.Detours {
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}
@@ -190,5 +193,3 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	}
 	return best, first
 }
-
-func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

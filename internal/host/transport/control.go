@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -50,7 +51,7 @@ func (m *Message) controlKind() int {
 }
 
 func (t *Transport) controlOf(m *Message) (*controlWindow, *controlQueue) {
-	return &t.routes[m.To.Site].control[m.controlKind()], &m.peer.control[m.controlKind()]
+	return &t.outboxes[m.To.Site].control[m.controlKind()], &m.peer.control[m.controlKind()]
 }
 
 func (t *Transport) addControl(m *Message) {
@@ -69,31 +70,25 @@ func (t *Transport) countControl(m *Message, count int) {
 }
 
 // serveControl sends one message of each kind to each of a site's hosts, and reports whether it moved any.
-func (t *Transport) serveControl(now time.Time, r *route) (moved bool) {
-	for kind := range r.control {
-		w := &r.control[kind]
+func (t *Transport) serveControl(now time.Time, o *outbox) (moved bool) {
+	for kind := range o.control {
+		w := &o.control[kind]
 		w.users = slices.DeleteFunc(w.users, func(q *controlQueue) bool {
 			q.listed = q.Len()+q.inFlight > 0
 			return !q.listed
 		})
 		for _, q := range w.users {
 			if q.Len() > 0 {
-				moved = t.serveQueue(now, r, &q.queue) || moved
+				moved = t.serveQueue(now, o, &q.queue) || moved
 			}
 		}
 	}
 	return moved
 }
 
-// chooseForControl is choose, for a queue of control messages.
-func (t *Transport) chooseForControl(now time.Time, r *route, q *queue) way {
-	p, m := r.shortest, q.messages[0]
-	if p == nil {
-		return way{}
-	}
-	size := max(int(min(p.capacity, p.back)*(p.rtt+controlWait).Seconds()/controlCost[m.controlKind()]), leastControl)
-	if w, own := t.controlOf(m); w.inFlight >= size && own.inFlight*len(w.users) >= size {
-		return way{}
-	}
-	return t.choose(now, r, q)
+// controlFull reports whether a control message has no room in its window, along a site's shortest path.
+func (t *Transport) controlFull(p *ways.Path, m *Message) bool {
+	size := max(int(min(p.Capacity, p.Back)*(p.RTT+controlWait).Seconds()/controlCost[m.controlKind()]), leastControl)
+	w, own := t.controlOf(m)
+	return w.inFlight >= size && own.inFlight*len(w.users) >= size
 }

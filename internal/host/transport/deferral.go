@@ -26,24 +26,24 @@ type Ticket struct {
 func (t *Transport) Defer(from mesh.Host, f *wire.Frame) (Ticket, bool) {
 	p := t.peer(from)
 	pkt, _ := f.Peek()
-	return Ticket{p, p.epoch, pkt.Number}, p.protocol >= 3
+	return Ticket{p, p.Epoch(), pkt.Number}, p.Protocol() >= 3
 }
 
 // Want asks for deferred messages to be sent again. It returns the messages that ask, for the caller to cancel if they are no longer needed.
 func (t *Transport) Want(now time.Time, tickets []Ticket) (asking []*Message) {
-	var peers []*peer
+	var asked []*peer
 	numbers := make(map[*peer][]uint64)
 	for _, ticket := range tickets {
-		if p := ticket.peer; ticket.epoch == p.epoch {
+		if p := ticket.peer; ticket.epoch == p.Epoch() {
 			if numbers[p] == nil {
-				peers = append(peers, p)
+				asked = append(asked, p)
 			}
 			numbers[p] = append(numbers[p], ticket.number)
 		}
 	}
-	for _, p := range peers {
+	for _, p := range asked {
 		for some := range slices.Chunk(numbers[p], maxWanted) {
-			m := &Message{To: p.host, Type: typeWant, Head: wire.Append(nil, p.protocol, some)}
+			m := &Message{To: p.Host, Type: typeWant, Head: wire.Append(nil, p.Protocol(), some)}
 			t.Send(now, m)
 			asking = append(asking, m)
 		}
@@ -54,7 +54,7 @@ func (t *Transport) Want(now time.Time, tickets []Ticket) (asking []*Message) {
 // deferred hears that a peer will ask for a flight's message. One that has been taken for lost goes again all the same.
 func (t *Transport) deferred(f *flight) {
 	if t.land(f) {
-		f.message.deferred = true
+		f.message.deferred, f.message.held = true, HeldForDeferral
 	}
 }
 

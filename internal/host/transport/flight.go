@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -18,15 +19,21 @@ const (
 	unknownLag = 30 * time.Second
 	// A body shorter than leastLent costs less to copy than to lend.
 	leastLent = 1 << 10
+	// A chunk that has bounced so often has no better way, and its path gets a pace.
+	paceAfter = 3
+	// A message that has failed so often has done so by many ways, each too seldom to be suspended, and asks for new ones.
+	hopelessAfter = 2 * desperateAfter
+	// A chunk may be stranded after twice what a clear path takes at worst: see ways/bypass.go.
+	strandedAfter = 2 * ways.JamTime
 )
 
 // flight is one transmission of a message. Each has a number of its own, so an
 // acknowledgement says which arrived and how long it took.
 type flight struct {
 	message *Message
-	way
+	ways.Way
 	sent    time.Time
-	paced   bool // see pace.go
+	paced   bool // see ways/pace.go
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
 	lost    bool // and its way
@@ -36,22 +43,22 @@ type flight struct {
 }
 
 func (f *flight) timeout() time.Duration {
-	timeout := f.path.timeout(f.message.Class, f.message.size)
+	timeout := f.Path.Timeout(f.message.Class, f.message.size)
 	if f.paced {
 		timeout += wire.Patience
 	}
 	return timeout
 }
 
-// delay is a message that was turned away, and waits before it tries again.
+// Delay is a message that was turned away, and waits before it tries again.
 type delay struct {
 	message *Message
 	until   time.Time
 }
 
-func (t *Transport) transmit(now time.Time, m *Message, w way) {
-	p, relay := w.path, w.relay
-	h := wire.Header{Class: m.Class, Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
+func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
+	p, relay := w.Path, w.Relay
+	h := wire.Header{Class: m.Class, Flags: wire.Turn(w.Turn), Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.Sites}
 	again := m.sent
 	m.sent = true
 	if again {
@@ -69,7 +76,8 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	if again {
 		h.Flags |= wire.Again
 	}
-	paced := p.paces[m.Class].spend(now, m.size)
+	t.counter++
+	paced := p.Depart(now, t.counter, m.Class, m.size)
 	if paced {
 		h.Flags |= wire.Patient
 	}
@@ -77,17 +85,14 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 		t.forget(m.numbers[0])
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
-	t.counter++
-	f := &flight{message: m, way: w, sent: now, paced: paced, jammed: p.jammed(), shunned: p.shuns(relay), lost: m.peer.ways.isLost(w)}
+	f := &flight{message: m, Way: w, sent: now, paced: paced, jammed: p.Jammed(), shunned: p.Shuns(relay), lost: m.peer.ways.IsLost(w)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
-	p.flights.Push(f)
 	if m.Class != wire.Control {
-		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
 		m.peer.inFlight += m.size
 	} else {
 		t.countControl(m, 1)
 	}
-	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
+	packet := wire.Packet{From: t.incarnation, To: m.peer.Incarnation(), Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
 	if t.cfg.Lend && len(m.Body) >= leastLent {
 		relay.Send(now, wire.Lend(h, packet, m.Body, t.Keys.Next(m.To), &f.loan))
@@ -112,7 +117,7 @@ func (t *Transport) land(f *flight) bool {
 	}
 	f.landed, t.dirty = true, true
 	if f.message.Class != wire.Control {
-		f.path.inFlight -= f.message.size
+		f.Path.Land(f.message.size)
 		f.message.peer.inFlight -= f.message.size
 	} else {
 		t.countControl(f.message, -1)
@@ -135,7 +140,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			continue
 		}
 		m, owner := f.message, f.message.Owner
-		p.ways.arrived(now, f)
+		p.ways.Arrived(now, f.Way, f.struck)
 		if answer != ackAccepted {
 			m.failures = 0
 			switch s, shelves := owner.(Shelver); {
@@ -151,16 +156,18 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			}
 			continue
 		}
-		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
-			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
+		if m.Class != wire.Control && !(f.landed && (f.Path.Jammed() || f.Path.Shuns(f.Relay))) { // trouble that has been left behind should not lengthen timeouts
+			f.Path.Delivered(now, m.size, now.Sub(f.sent), wait)
 		}
-		f.path.adjustPace(now, f, wait)
+		if f.paced {
+			f.Path.AdjustPace(now, m.Class, f.sent, wait)
+		}
 		t.widen(now, p, m.size)
 		t.accepted(now, m)
 	}
 	for range echoes { // these are late, and say nothing of the round trip
 		if f := t.flights[r.U64()]; f != nil && f.message.peer == p {
-			p.ways.arrived(now, f)
+			p.ways.Arrived(now, f.Way, f.struck)
 			t.accepted(now, f.message)
 		}
 	}
@@ -184,17 +191,17 @@ func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 	}
 	if at != t.cfg.Self.Site && at != f.message.To.Site {
 		f.message.bounces++
-		if f.message.bounces >= paceAfter || f.paced || t.routes[f.message.To.Site].onlyCrowded(f.path) {
-			f.path.slow(now, f)
+		if f.message.bounces >= paceAfter || f.paced || t.atlas.Last(f.message.To.Site).OnlyCrowded(f.Path) {
+			f.Path.Slow(now, f.message.Class, f.sent)
 		}
 	}
-	f.path.congested(now)
-	t.failed(now, f)
+	f.Path.Congested(now)
+	f.message.peer.ways.Failed(now, f.Way)
 	if m := f.message; m.avoidPath == nil {
 		t.retry(now, f)
 	} else { // not for the first time, so most likely from a dead host: slow down
-		m.avoidPath = f.path
-		m.peer.stalled = now.Sub(m.peer.heard) > stallTime
+		m.avoidPath = f.Path
+		m.peer.StallIfSilent(now, now)
 		t.retryLater(now, f)
 	}
 }
@@ -202,7 +209,7 @@ func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 // retry gives up on a flight, and queues its message for another way.
 func (t *Transport) retry(now time.Time, f *flight) {
 	if t.land(f) {
-		f.message.avoidPath = f.path
+		f.message.avoidPath = f.Path
 		t.enqueue(now, f.message)
 	}
 }
@@ -216,30 +223,39 @@ func (t *Transport) retryLater(now time.Time, f *flight) {
 // rescue resends at once what went by a relay or a link that has since
 // failed, fallen ill or been lost, or by a path that has since jammed while another is clear.
 func (t *Transport) rescue(now time.Time) {
-	for _, r := range t.routes {
-		if !slices.ContainsFunc(r.paths, func(p *path) bool { return p.flights.Len() > 0 }) {
+	for _, o := range t.outboxes {
+		r := t.atlas.Last(o.to)
+		if !slices.ContainsFunc(r.Paths, func(p *ways.Path) bool { return p.Flights.Len() > 0 }) {
 			continue
 		}
-		t.route(now, r.to)
-		alternative := r.shortest.clear() || slices.ContainsFunc(r.detours, (*path).clear)
-		for _, p := range r.paths {
-			working := p == r.shortest || t.working(p.sites)
-			for i := range p.flights.Len() {
-				f := *p.flights.At(i)
-				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct
-				if f.landed {
+		t.atlas.Route(now, r.To)
+		alternative := r.Shortest.Clear() || slices.ContainsFunc(r.Detours, (*ways.Path).Clear)
+		for _, p := range r.Paths {
+			working := p == r.Shortest || t.atlas.Working(p.Sites)
+			for i := range p.Flights.Len() {
+				f := t.aloft(p.Flights.At(i))
+				if f == nil {
 					continue
 				}
-				left := (f.path.shuns(f.relay) && !f.shunned) || (f.message.peer.ways.isLost(f.way) && !f.lost)
-				if p.crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
+				overtaken := alternative && p.Jammed() && !f.jammed && f.message.Mode != Direct
+				left := (f.Path.Shuns(f.Relay) && !f.shunned) || (f.message.peer.ways.IsLost(f.Way) && !f.lost)
+				if p.Crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
 					left = false
 				}
-				if !working || !f.relay.Alive() || overtaken || left || t.stranded(now, r, f) {
+				if !working || !f.Relay.Alive() || overtaken || left || (now.Sub(f.sent) >= strandedAfter && f.message.bypass(r, p) != nil) {
 					t.retry(now, f)
 				}
 			}
 		}
 	}
+}
+
+// aloft returns a flight that has not landed, or nil.
+func (t *Transport) aloft(d *ways.Departure) *flight {
+	if f := t.flights[d.Number]; f != nil && !f.landed {
+		return f
+	}
+	return nil
 }
 
 func (t *Transport) tickFlights(now time.Time) {
@@ -248,18 +264,18 @@ func (t *Transport) tickFlights(now time.Time) {
 		t.delayed[0], t.delayed = delay{}, t.delayed[1:]
 		t.enqueue(now, m)
 	}
-	for _, r := range t.routes {
-		for _, p := range r.paths {
-			for range p.flights.Len() {
-				f := *p.flights.At(0)
-				if !f.landed && (now.Sub(f.sent) < f.timeout() || now.Before(t.graceUntil)) {
+	for _, o := range t.outboxes {
+		for _, p := range t.atlas.Last(o.to).Paths {
+			for range p.Flights.Len() {
+				f := t.aloft(p.Flights.At(0))
+				if f != nil && (now.Sub(f.sent) < f.timeout() || now.Before(t.graceUntil)) {
 					break
 				}
-				p.flights.Pop()
+				departure := p.Flights.Pop()
 				switch {
-				case f.landed:
+				case f == nil:
 				case now.Sub(f.sent) < f.timeout()+t.slowEnds(f):
-					p.flights.Push(f)
+					p.Flights.Push(departure)
 				default:
 					t.timedOut(now, f)
 				}
@@ -270,14 +286,14 @@ func (t *Transport) tickFlights(now time.Time) {
 }
 
 // tickControl times out the control messages that are behind a chunk, which on a slow path has far longer.
-func (t *Transport) tickControl(now time.Time, p *path) {
-	if p.flights.Len() == 0 || now.Before(t.graceUntil) {
+func (t *Transport) tickControl(now time.Time, p *ways.Path) {
+	if p.Flights.Len() == 0 || now.Before(t.graceUntil) {
 		return
 	}
-	least := p.timeout(wire.Control, 0)
-	for i := 0; i < p.flights.Len() && now.Sub((*p.flights.At(i)).sent) >= least; i++ {
-		f := *p.flights.At(i)
-		if !f.landed && f.message.Class == wire.Control && now.Sub(f.sent) >= f.timeout()+t.slowEnds(f) {
+	least := p.Timeout(wire.Control, 0)
+	for i := 0; i < p.Flights.Len() && now.Sub(p.Flights.At(i).Sent) >= least; i++ {
+		f := t.aloft(p.Flights.At(i))
+		if f != nil && f.message.Class == wire.Control && now.Sub(f.sent) >= f.timeout()+t.slowEnds(f) {
 			t.timedOut(now, f)
 		}
 	}
@@ -287,7 +303,7 @@ func (t *Transport) tickControl(now time.Time, p *path) {
 // would only wait in the same queue, and lengthen it.
 func (t *Transport) slowEnds(f *flight) time.Duration {
 	table := t.Access.Table
-	own, _ := access.Backlog(f.relay.Port())
+	own, _ := access.Backlog(f.Relay.Port())
 	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
 	if wait >= longestLag && f.message.Class != wire.Control {
 		wait = max(wait, unknownLag)
@@ -298,17 +314,19 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
 	m.failures++
-	if ways := &m.peer.ways; ways.answered.After(f.sent) || m.peer.heard.After(f.sent) {
+	if m.peer.ways.Answered().After(f.sent) || m.peer.Heard().After(f.sent) {
 		f.struck = true
-		t.strike(now, m.peer, ways.trial(f.way))
-		t.despairOf(now, f)
-	}
-	t.failed(now, f)
-	if m.failures >= distrustAfter {
-		if !slices.Contains(m.failedBy, f.relay) {
-			m.failedBy = append(m.failedBy, f.relay)
+		m.peer.ways.Missed(now, f.Way)
+		if m.failures >= hopelessAfter {
+			m.peer.ways.Despair(now, f.Way)
 		}
-		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
+	}
+	f.message.peer.ways.Failed(now, f.Way)
+	if m.failures >= distrustAfter {
+		if !slices.Contains(m.failedBy, f.Relay) {
+			m.failedBy = append(m.failedBy, f.Relay)
+		}
+		m.peer.StallIfSilent(now, f.sent)
 	}
 	t.retry(now, f)
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/host/ways"
 )
 
 // Credit and windows say nothing of the way from the last relay to its host. Once chunks wait there for mostLag, more would only
@@ -24,8 +24,8 @@ type lagWindow struct {
 
 // roomAt returns how many more bytes of chunks a peer may have in flight.
 func (t *Transport) roomAt(now time.Time, p *peer) int {
-	if t.Access.Table.Lag(p.host).Wait >= mostLag {
-		p.window = lagWindow{minWindow, now.Add(lagLife)}
+	if t.Access.Table.Lag(p.Host).Wait >= mostLag {
+		p.window = lagWindow{ways.MinWindow, now.Add(lagLife)}
 	}
 	if !now.Before(p.window.until) {
 		return math.MaxInt
@@ -37,21 +37,11 @@ func (t *Transport) roomAt(now time.Time, p *peer) int {
 func (t *Transport) widen(now time.Time, p *peer, size int) {
 	switch {
 	case !now.Before(p.window.until):
-	case t.Access.Table.Lag(p.host).Wait < mostLag/2:
+	case t.Access.Table.Lag(p.Host).Wait < mostLag/2:
 		p.window.bytes += size
 	default:
 		p.window.until = now.Add(lagLife)
 	}
-}
-
-// holdBack sets a chunk aside if its peer's window is full, and reports whether it did.
-func (t *Transport) holdBack(now time.Time, m *Message) bool {
-	if m.Class == wire.Control || t.roomAt(now, m.peer) > 0 {
-		return false
-	}
-	m.peer.held.add(m)
-	t.attend(now, m.peer)
-	return true
 }
 
 // releaseHeld queues again as many of the chunks that were set aside as the peer has room for.

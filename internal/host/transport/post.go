@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -38,17 +39,17 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 	p := t.peer(to)
 	i := slices.IndexFunc(t.states, func(s state) bool { return s.peer == p && s.typ == typ && slices.Equal(s.head, head) })
 	if i >= 0 {
-		t.states[i].epoch, t.states[i].body = p.epoch, slices.Clone(body)
+		t.states[i].epoch, t.states[i].body = p.Epoch(), slices.Clone(body)
 		return
 	}
 	t.Post(now, to, typ, head, body)
-	shortest := t.route(now, to.Site).shortest
+	shortest := t.atlas.Route(now, to.Site).Shortest
 	if shortest == nil {
 		return
 	}
-	takes := max(float64(len(body)+stateOverhead)/shortest.capacity, mesh.AnswerBytes/shortest.back)
-	gap := min(min(seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.sites)-1), mostStateGap)
-	gap = max(gap, min(seconds(float64(len(body)+stateOverhead)/shortest.share/stateShare), hopStateGap))
+	takes := max(float64(len(body)+stateOverhead)/shortest.Capacity, mesh.AnswerBytes/shortest.Back)
+	gap := min(min(ways.Seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.Sites)-1), mostStateGap)
+	gap = max(gap, min(ways.Seconds(float64(len(body)+stateOverhead)/shortest.Share/stateShare), hopStateGap))
 	gap = min(gap, cmp.Or(within, gap))
 	if gap >= leastStateGap {
 		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), within: within, free: now.Add(gap), sent: now, worth: t.stateWorth(to.Site, len(body))})
@@ -61,7 +62,7 @@ func (t *Transport) tickStates(now time.Time) {
 	t.states = slices.DeleteFunc(t.states, func(s state) bool {
 		free := s.free
 		if !now.Before(free) {
-			gap := t.shareTime(now, s.peer.host.Site, s.worth)
+			gap := t.atlas.ShareTime(now, s.peer.Host.Site, s.worth)
 			free = s.sent.Add(min(gap, cmp.Or(s.within, gap)))
 		}
 		if now.Before(free) {
@@ -72,8 +73,8 @@ func (t *Transport) tickStates(now time.Time) {
 		return true
 	})
 	for _, s := range due {
-		if s.body != nil && s.epoch == s.peer.epoch {
-			t.PostState(now, s.peer.host, s.typ, s.head, s.body, s.within)
+		if s.body != nil && s.epoch == s.peer.Epoch() {
+			t.PostState(now, s.peer.Host, s.typ, s.head, s.body, s.within)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (m *Message) spurned() bool { return m.refusals >= maxRefusals }
 // refused hears that a peer had no room for a flight.
 func (t *Transport) refused(now time.Time, f *flight) {
 	m := f.message
-	m.refusals++
+	m.refusals, m.held = m.refusals+1, HeldForRefusal
 	key := topic{m.peer, m.Type, m.Topic}
 	b := t.backoffOf[key]
 	if b != nil || m.spurned() {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -60,28 +59,4 @@ func TestAChunkThatFailsByManyWaysAsksForNewOnes(t *testing.T) {
 		}
 	}
 	t.Errorf("it has failed %d times, and no relay has been asked for another partner", chunk.failures)
-}
-
-// A row that has lost relays may be that of one part of its site, and the host may be running in the other.
-func TestAHostThatItsRowLacksIsSoughtEagerlyIfItsSiteMayHaveSplit(t *testing.T) {
-	for listed, want := range map[int]bool{2: true, 4: false} {
-		now, status := time.Unix(1e9, 0), wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}
-		var flying []*wire.Frame
-		h, far := New(Config{Hosts: []int{1, 1}, Relays: []uint8{0}, Credentials: badge.Of(mesh.Host{}), Rand: rand.New(rand.NewPCG(1, 2))}, now), mesh.Host{Site: 1}
-		h.Access.Attach(0, sieve{&flying})
-		h.routes[far.Site].mostRelays = 4
-		h.Access.Table[far.Site].Age, h.Access.Table[far.Site].Relays = 0, []uint8{0, 1, 2, 3}[:listed]
-		h.Watch(now, far)
-		for end := now.Add(2 * despairAfter * scoutEvery); now.Before(end); now = now.Add(busyTick) {
-			h.FromRelay(now, 0, status.Frame(wire.Newest))
-			if len(flying) > 0 && now.Sub(h.born) < scoutEvery*despairAfter/2 {
-				flying = nil // it asks once in any case
-			}
-			h.Tick(now)
-			h.Flush(now)
-		}
-		if asked := slices.ContainsFunc(flying, func(f *wire.Frame) bool { return f.Has(wire.Elsewhere) }); asked != want {
-			t.Errorf("with %d relays of 4 in the row, it has asked for new ways: %v", listed, asked)
-		}
-	}
 }

@@ -4,10 +4,9 @@
 // by the name that each message carries; nothing from a process that has since
 // been replaced is ever delivered.
 //
-// A message waits in its destination site's queue (route.go, queue.go) until a path has
-// room (choose.go, path.go), and is then in flight until acknowledged
-// (flight.go). Before that, the two endpoints have learnt each other's
-// incarnation, and agreed the keys that seal it (peer.go). Ways that do not deliver are found, and left, by scout.go.
+// A message waits in its destination site's queue (route.go, queue.go) until no throttle holds it (throttle.go)
+// and a way has been chosen (choose.go). It is then in flight until acknowledged (flight.go, ack.go).
+// Package peers says which process it is for, and package ways how that can be reached.
 //
 // Transport is a state machine, and not safe for concurrent use.
 package transport
@@ -16,6 +15,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/peers"
+	"github.com/braid-net/braid/internal/host/questions"
+	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -89,6 +91,7 @@ type Message struct {
 
 	done      bool
 	sent      bool
+	held      Hold
 	deferred  bool // until its receiver asks for it
 	failures  int
 	refusals  int
@@ -97,7 +100,7 @@ type Message struct {
 	order     uint64
 	numbers   []uint64 // of its flights
 	first     [1]uint64
-	avoidPath *path
+	avoidPath *ways.Path
 	failedBy  []*access.Relay // since it last tried them all
 	queue     *queue          // that it waits in, if any
 	place     int             // in that
@@ -165,45 +168,30 @@ type Stats struct {
 
 // Transport is one endpoint's transport.
 type Transport struct {
+	*peers.Directory
+	*questions.Asker
 	Access *access.Client
 	Keys   *keyring.Ring
 	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
 	Unqueued func(to mesh.Site, background bool) int
-	// OnAnswer, if set, takes a relay's answer to Ask.
-	OnAnswer func(now time.Time, answer panel.Answer)
-
-	relaysOfSites [][]uint8
-	relaysHash    uint64 // as in a panel.Edition
-	client        *panel.Client
-	referrals     referrals
-	newerFiles    map[panel.Address]panel.Edition // that relays have answered with; one that lies can hide no other's
-	unanswered    [mesh.MaxSites]int              // about how many relays have yet to answer the last question
-
-	awakeAtFirst time.Duration // when the first bulletin came
 
 	cfg         Config
 	incarnation uint64
-	born        time.Time
-	awake       time.Duration // see lifetime
-	leaps       leaps
-	replaced    bool
-	onReplaced  []func(time.Time)
+	atlas       *ways.Atlas
+	scouts      *ways.Scouts
 	handlers    [types]Handler
 	peers       map[mesh.Host]*peer
-	attended    []*peer   // those that need hellos or keep-alives
-	busySince   time.Time // when the table began to show work; zero at rest
-	acking      []*peer   // those that are owed acknowledgements
-	echoing     []*peer   // those that will get them again
-	scouted     []*peer   // those whose ways are being checked
-	routes      []*route
+	attended    []*peer // those that need hellos or keep-alives
+	acking      []*peer // those that are owed acknowledgements
+	echoing     []*peer // those that will get them again
+	outboxes    []*outbox
 	flights     map[uint64]*flight
-	crowds      crowds
 	delayed     []delay
 	backoffs    []*backoff
 	backoffOf   map[topic]*backoff
 	states      []state
 	counter     uint64 // numbers flights, and orders messages
-	turn        int    // the route that is served first
+	turn        int    // the outbox that is served first
 	stats       Stats
 
 	dirty      bool // something may now be sendable
@@ -224,13 +212,14 @@ func New(cfg Config, now time.Time) *Transport {
 		peers:       make(map[mesh.Host]*peer),
 		flights:     make(map[uint64]*flight),
 		backoffOf:   make(map[topic]*backoff),
-		born:        now,
 		deadline:    now,
 	}
 	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
-	t.newerFiles = map[panel.Address]panel.Edition{}
-	t.client = panel.NewClient(cfg.Credentials, t.incarnation)
-	t.referrals = referrals{awaited: map[panel.Address]time.Time{}, referrers: map[uint64]mesh.Host{}}
+	t.Directory = peers.New(peers.Config{Self: cfg.Self, Incarnation: t.incarnation, Keys: t.Keys, Access: t.Access, Rand: cfg.Rand, Carrier: carrier{t}}, now)
+	t.Asker = questions.New(questions.Config{Self: cfg.Self, Client: panel.NewClient(cfg.Credentials, t.incarnation), Access: t.Access,
+		Peers: t.Directory, Rand: cfg.Rand, Carrier: carrier{t}})
+	t.atlas = ways.NewAtlas(t.Access, cfg.Self.Site, cfg.Multipath)
+	t.scouts = ways.NewScouts(t.atlas, t.incarnation, cfg.Rand, carrier{t})
 	t.SetHosts(cfg.Hosts)
 	return t
 }
@@ -246,11 +235,12 @@ func (t *Transport) Hosts() []int { return t.cfg.Hosts }
 
 // SetHosts changes how many hosts each site has, and may add sites.
 func (t *Transport) SetHosts(hosts []int) {
-	t.cfg.Hosts = mesh.Pad(hosts, len(t.routes))
+	t.cfg.Hosts = mesh.Pad(hosts, len(t.outboxes))
 	t.Access.Widen(len(hosts))
 	t.Access.SetBlock(access.Block(t.cfg.Hosts[t.cfg.Self.Site], len(t.Access.Relays())))
-	for to := len(t.routes); to < len(hosts); to++ {
-		t.routes = append(t.routes, &route{to: mesh.Site(to), stale: true})
+	t.atlas.SetHosts(t.cfg.Hosts)
+	for to := len(t.outboxes); to < len(hosts); to++ {
+		t.outboxes = append(t.outboxes, &outbox{to: mesh.Site(to)})
 	}
 }
 
@@ -265,7 +255,7 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	t.counter++
 	m.order, m.size, m.numbers = t.counter, len(m.Head)+len(m.Body), m.first[:0]
 	m.peer = t.peer(m.To)
-	m.epoch = m.peer.epoch
+	m.epoch = m.peer.Epoch()
 	if m.isNotice() {
 		m.peer.notices++
 	}
@@ -320,19 +310,16 @@ func (t *Transport) Notices(h mesh.Host) int { return t.peer(h).notices }
 
 // Post sends a payload once, at once, and with no promise.
 func (t *Transport) Post(now time.Time, to mesh.Host, typ Type, head, body []byte) {
-	if p := t.peer(to); p.confirmed {
+	if p := t.peer(to); p.Confirmed() {
 		t.post(now, p, typ, head, body)
 	} else {
-		t.greet(now, p)
+		t.Greet(now, p.Peer)
 	}
 }
 
 // FromRelay takes a frame from one of the site's relays.
 func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 	verdict := Used
-	if t.Access.FirstAt.IsZero() {
-		t.awakeAtFirst = t.awake
-	}
 	if t.Access.Receive(now, relay, f) != nil {
 		verdict = Invalid
 	} else {
@@ -340,14 +327,14 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 		case wire.KindPacket:
 			verdict = t.receive(now, f)
 		case wire.KindAnswer:
-			verdict = t.takeAnswer(now, f)
+			verdict = usedIf(t.TakeAnswer(now, f))
 		case wire.KindBounce:
 			t.bounced(now, f.Source().Site, f.Body())
 		case wire.KindStatus:
 			t.dirty = true
 		case wire.KindBulletin, wire.KindPlan:
 			t.stale = true
-			t.noteWork(now)
+			t.atlas.NoteWork(now)
 		}
 	}
 	switch verdict {
@@ -378,15 +365,23 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	}
 	p, typ := t.peer(from), Type(pkt.Type)
 	switch {
-	case t.replaced:
+	case t.Replaced():
 		return Used
 	case !readable:
-		t.rebuff(now, p, pkt.From) // one of us has restarted, or the packet is old
+		t.Rebuff(now, p.Peer, pkt.From) // one of us has restarted, or the packet is old
 		return Used
 	case typ == typeHello:
-		return t.hello(now, p, pkt)
+		valid, settled := t.TakeHello(now, p.Peer, pkt)
+		if settled {
+			t.heard(now, p)
+		}
+		return usedIf(valid)
 	case typ == typeScout:
-		return t.takeScout(now, p, pkt)
+		sightings, err := wire.Decode[[]uint64](pkt.Payload)
+		if err == nil {
+			p.ways.Take(now, pkt.From, ways.Scout{Number: pkt.Number, To: pkt.To, Sightings: sightings})
+		}
+		return usedIf(err == nil)
 	case !pkt.Sealed:
 		return Invalid
 	}
@@ -398,7 +393,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	case typ == typeWant:
 		verdict = t.takeWanted(now, p, pkt.Payload)
 	case typ == typeReferral:
-		verdict = t.takeReferral(now, from, pkt.Payload)
+		verdict = usedIf(t.TakeReferral(now, from, pkt.Payload))
 	case typ < types && t.handlers[typ] != nil:
 		verdict = t.handlers[typ].Deliver(now, from, pkt.Payload, f)
 	case typ != typePing:
@@ -413,21 +408,25 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	return verdict
 }
 
+func usedIf(valid bool) Verdict {
+	if valid {
+		return Used
+	}
+	return Invalid
+}
+
 // Flush sends all that there is room for. Call it after any other method.
 func (t *Transport) Flush(now time.Time) {
 	if changes := t.Access.Changes(); t.stale || changes != t.changes {
 		t.stale, t.changes, t.dirty = false, changes, true
-		t.crowds.update(t.Access.Table)
-		for _, r := range t.routes {
-			r.stale, r.mostRelays = true, max(r.mostRelays, len(t.Access.Table[r.to].Relays))
-		}
+		t.atlas.Outdate()
 		t.rescue(now)
 	}
 	for t.dirty {
 		t.dirty = false
 		t.turn++
-		for i := range t.routes {
-			if t.serve(now, t.routes[(t.turn+i)%len(t.routes)]) {
+		for i := range t.outboxes {
+			if t.serve(now, t.outboxes[(t.turn+i)%len(t.outboxes)]) {
 				t.dirty = true
 			}
 		}
@@ -446,24 +445,18 @@ func (t *Transport) TickBy(when time.Time) {
 
 // Tick does all that is due.
 func (t *Transport) Tick(now time.Time) {
-	if now.Sub(t.ticked) > 2*idleTick {
-		t.graceUntil = now.Add(retryDelay) // after a pause, the acknowledgements are waiting to be read
-	} else {
-		t.awake += now.Sub(t.ticked)
+	awake := now.Sub(t.ticked)
+	if awake > 2*idleTick {
+		awake, t.graceUntil = 0, now.Add(retryDelay) // after a pause, the acknowledgements are waiting to be read
 	}
 	t.ticked, t.deadline = now, now.Add(idleTick)
-	if at := t.Access.TableAt; !at.IsZero() {
-		t.leaps.note(at.Sub(t.born), t.Access.SiteClock, now.Sub(t.born)-t.awake)
-	}
+	t.Directory.Tick(now, awake)
 	t.Access.Tick(now)
-	for _, h := range t.Keys.DropRevoked() {
-		t.peers[h].confirmed = false
-	}
 	t.tickPeers(now)
 	t.tickEchoes(now)
 	t.tickFlights(now)
 	t.tickBackoffs(now)
-	t.tickScouts(now)
+	t.scouts.Tick(now, now.Before(t.graceUntil))
 	t.tickStates(now)
 	if len(t.flights) > 0 || len(t.delayed) > 0 || len(t.backoffs) > 0 {
 		t.TickBy(now.Add(busyTick))

@@ -112,8 +112,8 @@ var hooks = []hook{
 			p.data = nil
 		}
 		`},
-	{file: "host/transport/peer.go", at: "alive := echo == p.challenge", before: `if plant.On(plant.YoungerStops) && p.isFormer(pkt.From) && dismissed == 0 {
-			t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, 0, false, p.incarnation))
+	{file: "host/peers/peer.go", at: "alive := echo == p.challenge", before: `if plant.On(plant.YoungerStops) && p.isFormer(pkt.From) && dismissed == 0 {
+			d.carrier.PostSigned(now, p, wire.Everyone, d.writeHello(now, p, 0, false, p.incarnation))
 		}
 		`},
 	{file: "proto/wire/packet.go", at: "p.Payload = body[packetHeader+NonceSize:]", after: `

@@ -1,4 +1,4 @@
-package transport
+package peers
 
 import (
 	"cmp"
@@ -22,16 +22,16 @@ type birth struct {
 //
 // Time that it has missed since it asked for bulletins does not count. If that was a pause, the first has waited on the connection,
 // and if it was a leap of its clock, no time has passed.
-func (t *Transport) birth() birth {
-	waited := t.Access.FirstAt.Sub(t.born)
-	if asked := t.Access.FirstAsked; waited > birthTime && !asked.IsZero() {
-		waited = max(asked.Sub(t.born), t.awakeAtFirst)
+func (d *Directory) birth() birth {
+	waited := d.access.FirstAt.Sub(d.born)
+	if asked := d.access.FirstAsked; waited > birthTime && !asked.IsZero() {
+		waited = max(asked.Sub(d.born), d.awakeAtFirst)
 	}
 	waited = waited.Truncate(time.Millisecond)
-	if t.Access.FirstAt.IsZero() || waited > birthTime {
+	if d.access.FirstAt.IsZero() || waited > birthTime {
 		return birth{}
 	}
-	return birth{t.Access.FirstBulletin, waited}
+	return birth{d.access.FirstBulletin, waited}
 }
 
 // comparable reports whether one life of one relay has numbered both bulletins.

@@ -1,4 +1,4 @@
-package transport
+package ways
 
 import (
 	"cmp"
@@ -20,30 +20,31 @@ const (
 )
 
 // heldFor returns how long chunks wait for a direct link only because an uplink is full.
-func (p *path) heldFor(table mesh.Table) time.Duration {
-	if len(p.sites) != 2 {
+func (p *Path) heldFor(table mesh.Table) time.Duration {
+	if len(p.Sites) != 2 {
 		return 0
 	}
-	from, to := p.sites[0], p.sites[1]
+	from, to := p.Sites[0], p.Sites[1]
 	l := &table[from].Links[to]
-	if table[from].Uplink.Out+table[to].Uplink.In == 0 || l.Full || seconds(2*minWindow/p.capacity) >= jamTime {
+	if table[from].Uplink.Out+table[to].Uplink.In == 0 || l.Full || Seconds(2*MinWindow/p.Capacity) >= JamTime {
 		return 0
 	}
 	return l.Wait
 }
 
-func (t *Transport) noteWork(now time.Time) {
-	if !t.Access.Table.Busy() {
-		t.busySince = time.Time{}
-	} else if t.busySince.IsZero() {
-		t.busySince = now
+// NoteWork hears that a table or a plan has come.
+func (a *Atlas) NoteWork(now time.Time) {
+	if !a.access.Table.Busy() {
+		a.busySince = time.Time{}
+	} else if a.busySince.IsZero() {
+		a.busySince = now
 	}
 }
 
-// hasSpare reports whether a site can carry chunks of trees that were not planned through it.
-func (t *Transport) hasSpare(now time.Time, via mesh.Site) bool {
-	row, plan := &t.Access.Table[via], t.Access.Plan.Plan
-	if row.Uplink.Out > 0 && (t.busySince.IsZero() || now.Sub(t.busySince) < startTime) {
+// HasSpare reports whether a site can carry chunks of trees that were not planned through it.
+func (a *Atlas) HasSpare(now time.Time, via mesh.Site) bool {
+	row, plan := &a.access.Table[via], a.access.Plan.Plan
+	if row.Uplink.Out > 0 && (a.busySince.IsZero() || now.Sub(a.busySince) < startTime) {
 		return false
 	}
 	var links float64
@@ -52,6 +53,6 @@ func (t *Transport) hasSpare(now time.Time, via mesh.Site) bool {
 	}
 	width := min(links, cmp.Or(row.Uplink.Out, links))
 	return plan == nil || !slices.ContainsFunc(plan.Packings, func(k mesh.Packing) bool {
-		return k.Sites.Has(via) && k.Sites.Has(t.cfg.Self.Site) && width < narrowGain*k.Rate && (row.Uplink.Out > 0 || k.Sites.Len() > manySites)
+		return k.Sites.Has(via) && k.Sites.Has(a.self) && width < narrowGain*k.Rate && (row.Uplink.Out > 0 || k.Sites.Len() > manySites)
 	})
 }

@@ -1,11 +1,10 @@
-package transport
+package peers
 
 import (
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -22,17 +21,17 @@ type twin struct {
 // dismissed reports which of them a peer that is new to both tells to stop.
 func dismissed(twins [2]twin) (told [2]bool) {
 	start := time.Unix(1e9, 0)
-	process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-		return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+	process := func(site mesh.Site, seed uint64, born time.Duration) *Directory {
+		return newProcess(site, seed, start.Add(born))
 	}
-	judge, both := process(0, 1, 0), [2]*Transport{process(1, 2, twins[0].born), process(1, 3, twins[1].born)}
+	judge, both := process(0, 1, 0), [2]*Directory{process(1, 2, twins[0].born), process(1, 3, twins[1].born)}
 	for i, process := range both {
 		number := twins[i].born/access.IdlePeriod + 1
-		process.Access.FirstBulletin = wire.Serial{Life: 1 + twins[i].lead, Number: uint64(number)}
+		process.access.FirstBulletin = wire.Serial{Life: 1 + twins[i].lead, Number: uint64(number)}
 		process.leaps.note(clockSteady, clockSteady, 0)
-		process.Access.FirstAt = start.Add(number * access.IdlePeriod)
+		process.access.FirstAt = start.Add(number * access.IdlePeriod)
 	}
-	p, now := judge.peer(both[0].Self()), start.Add(30*time.Second)
+	p, now := judge.Of(both[0].self), start.Add(30*time.Second)
 	judge.writeHello(start, p, 0, true, 0)
 	for round := range 40 {
 		for i, from := range both {
@@ -45,10 +44,10 @@ func dismissed(twins [2]twin) (told [2]bool) {
 			if leap, age := twins[i].leap, sent.Sub(from.born); leap > 0 {
 				from.leaps.note(age+leap, age, leap)
 			}
-			hello := from.writeHello(sent.Add(twins[i].leap), from.peer(judge.Self()), p.challenge, false, 0)
-			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+			hello := from.writeHello(sent.Add(twins[i].leap), from.Of(judge.self), p.challenge, false, 0)
+			judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: hello}))
 		}
-		now = now.Add(helloEvery)
+		now = now.Add(HelloEvery)
 	}
 	return [2]bool{p.isFormer(both[0].incarnation), p.isFormer(both[1].incarnation)}
 }

@@ -1,11 +1,9 @@
-package transport
+package peers
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -14,16 +12,16 @@ import (
 func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 	for apart, slow := range map[time.Duration]time.Duration{-245: 4, -65: 4, 65: 1, 245: 1} {
 		start := time.Unix(1e9, 0)
-		process := func(site mesh.Site, seed uint64, born time.Time) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, born)
+		process := func(site mesh.Site, seed uint64, born time.Time) *Directory {
+			return newProcess(site, seed, born)
 		}
 		judge, first, second := process(0, 1, start), process(1, 2, start), process(1, 3, start.Add(apart*time.Millisecond))
-		p, now := judge.peer(first.Self()), start.Add(10*time.Second)
-		greet := func(from *Transport, delay time.Duration) {
+		p, now := judge.Of(first.self), start.Add(10*time.Second)
+		greet := func(from *Directory, delay time.Duration) {
 			sent := now.Add(-delay)
 			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
-			hello := from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)
-			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+			hello := from.writeHello(sent, from.Of(judge.self), p.challenge, false, 0)
+			judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: hello}))
 		}
 		for turn := range 20 {
 			delay := 100 * time.Millisecond
@@ -32,7 +30,7 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 				delay *= slow
 			}
 			greet(second, delay)
-			now = now.Add(helloEvery)
+			now = now.Add(HelloEvery)
 		}
 		if believed := p.incarnation == second.incarnation; believed != (apart > 0) {
 			t.Errorf("the second began %d ms later, and believed is %v", apart, believed)
@@ -43,12 +41,12 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 	for _, frozen := range []bool{true, false} {
 		start := time.Unix(1e9, 0)
-		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Directory {
+			return newProcess(site, seed, start.Add(born))
 		}
 		judge, old, successor := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
-		p, now, leap := judge.peer(old.Self()), start.Add(30*time.Second), time.Duration(0)
-		greet := func(from *Transport) {
+		p, now, leap := judge.Of(old.self), start.Add(30*time.Second), time.Duration(0)
+		greet := func(from *Directory) {
 			sent := now
 			judge.awake, from.awake = now.Sub(judge.born), now.Sub(from.born)
 			if from == successor {
@@ -56,7 +54,7 @@ func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 			} else if frozen {
 				from.awake -= 27 * time.Second
 			}
-			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)}))
+			judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.Of(judge.self), p.challenge, false, 0)}))
 		}
 		if !frozen {
 			greet(successor)
@@ -65,7 +63,7 @@ func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 		for range 20 {
 			greet(old)
 			greet(successor)
-			now = now.Add(helloEvery)
+			now = now.Add(HelloEvery)
 		}
 		if p.incarnation != successor.incarnation || p.isFormer(successor.incarnation) {
 			t.Errorf("the old one is believed; frozen is %v", frozen)
@@ -102,21 +100,21 @@ func TestTheSitesClockTellsALeapFromAPause(t *testing.T) {
 func TestAProcessThatSleptIsOlderThanItsSuccessorWhicheverIsHeardFirst(t *testing.T) {
 	for _, oldFirst := range []bool{true, false} {
 		start := time.Unix(1e9, 0)
-		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Directory {
+			return newProcess(site, seed, start.Add(born))
 		}
 		judge, old, young := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
-		order := []*Transport{young, old}
+		order := []*Directory{young, old}
 		if oldFirst {
-			order = []*Transport{old, young}
+			order = []*Directory{old, young}
 		}
-		p, now := judge.peer(old.Self()), start.Add(30*time.Second)
+		p, now := judge.Of(old.self), start.Add(30*time.Second)
 		for range 20 {
 			judge.awake, old.awake, young.awake = now.Sub(judge.born), now.Sub(old.born)-27*time.Second, now.Sub(young.born)
 			for _, from := range order {
-				judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: from.writeHello(now, from.peer(judge.Self()), p.challenge, false, 0)}))
+				judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: from.writeHello(now, from.Of(judge.self), p.challenge, false, 0)}))
 			}
-			now = now.Add(helloEvery)
+			now = now.Add(HelloEvery)
 		}
 		if p.incarnation != young.incarnation || !p.isFormer(old.incarnation) {
 			t.Errorf("with the old one heard first (%v), that is believed", oldFirst)
@@ -131,16 +129,16 @@ func TestARivalIsNotDismissedByItsAnswerToAnOldChallenge(t *testing.T) {
 		"a successor": {520 * time.Millisecond, 0}, "an older one whose hellos were held up": {-time.Second, 1520 * time.Millisecond},
 	} {
 		start := time.Unix(1e9, 0)
-		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Directory {
+			return newProcess(site, seed, start.Add(born))
 		}
 		judge, believed, rival := process(0, 1, -time.Minute), process(1, 2, 0), process(1, 3, c.born)
-		p, now := judge.peer(believed.Self()), start.Add(time.Second)
-		greet := func(from *Transport, delay time.Duration) {
+		p, now := judge.Of(believed.self), start.Add(time.Second)
+		greet := func(from *Directory, delay time.Duration) {
 			sent := now.Add(-delay)
 			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
-			hello := from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)
-			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+			hello := from.writeHello(sent, from.Of(judge.self), p.challenge, false, 0)
+			judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: hello}))
 		}
 		greet(believed, 100*time.Millisecond)
 		greet(rival, c.delay)
@@ -148,7 +146,7 @@ func TestARivalIsNotDismissedByItsAnswerToAnOldChallenge(t *testing.T) {
 		greet(believed, 0)
 		greet(believed, 100*time.Millisecond)
 		greet(rival, c.delay)
-		now = now.Add(helloEvery)
+		now = now.Add(HelloEvery)
 		greet(rival, 0)
 		younger, older := rival, believed
 		if c.born < 0 {

@@ -1,4 +1,4 @@
-package transport
+package peers
 
 import (
 	"slices"
@@ -11,40 +11,40 @@ import (
 const lastWords = 2 * time.Second
 
 // Process returns this endpoint's name in mesh.Ended, which is never 0. It may be called at any time.
-func (t *Transport) Process() uint32 { return uint32(t.incarnation) }
+func (d *Directory) Process() uint32 { return uint32(d.incarnation) }
 
 // Heard returns when a host was last heard from; the zero time if never.
-func (t *Transport) Heard(h mesh.Host) time.Time { return t.peer(h).heard }
+func (d *Directory) Heard(h mesh.Host) time.Time { return d.Of(h).heard }
 
 // Ended reports whether a host's relays have seen the end of the process that this endpoint knows as that host.
-func (t *Transport) Ended(now time.Time, h mesh.Host) bool {
-	if int(h.Site) >= len(t.Access.Table) {
+func (d *Directory) Ended(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(d.access.Table) {
 		return false
 	}
-	p, row := t.peer(h), &t.Access.Table[h.Site]
+	p, row := d.Of(h), &d.access.Table[h.Site]
 	return now.Sub(p.heard) >= lastWords && !row.Hosts.Has(h.ID) && slices.Contains(row.Ended, mesh.Ended{Host: h.ID, Process: uint32(p.incarnation)})
 }
 
 // Vacant reports whether a host has no process, and its relays have seen one end. This endpoint need not have met that.
-func (t *Transport) Vacant(now time.Time, h mesh.Host) bool {
-	if int(h.Site) >= len(t.Access.Table) {
+func (d *Directory) Vacant(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(d.access.Table) {
 		return false
 	}
-	row := &t.Access.Table[h.Site]
-	return now.Sub(t.Heard(h)) >= lastWords && !row.Hosts.Has(h.ID) && !row.Restarted.Has(h.ID) &&
+	row := &d.access.Table[h.Site]
+	return now.Sub(d.Heard(h)) >= lastWords && !row.Hosts.Has(h.ID) && !row.Restarted.Has(h.ID) &&
 		slices.ContainsFunc(row.Ended, func(e mesh.Ended) bool { return e.Host == h.ID })
 }
 
 // Unlisted reports whether a host's site is heard, and none of its relays has that host.
-func (t *Transport) Unlisted(now time.Time, h mesh.Host) bool {
-	if int(h.Site) >= len(t.Access.Table) {
+func (d *Directory) Unlisted(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(d.access.Table) {
 		return false
 	}
-	row := &t.Access.Table[h.Site]
-	return row.Age < mesh.RowLife-now.Sub(t.Access.TableAt) && len(row.Relays) > 0 && !row.Hosts.Has(h.ID)
+	row := &d.access.Table[h.Site]
+	return row.Age < mesh.RowLife-now.Sub(d.access.TableAt) && len(row.Relays) > 0 && !row.Hosts.Has(h.ID)
 }
 
 // Away reports whether a host is out of touch, and has not been seen to end.
-func (t *Transport) Away(now time.Time, h mesh.Host) bool {
-	return (!t.lists(h) || !t.Reaches(h.Site)) && !t.Vacant(now, h)
+func (d *Directory) Away(now time.Time, h mesh.Host) bool {
+	return (!d.Lists(h) || !d.Reaches(h.Site)) && !d.Vacant(now, h)
 }

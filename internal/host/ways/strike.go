@@ -1,4 +1,4 @@
-package transport
+package ways
 
 import (
 	"time"
@@ -33,8 +33,8 @@ type conduct struct {
 func (c *conduct) poor() bool { return poorShare*c.missed >= c.missed+c.arrived }
 
 // strike notes that a way has lost something.
-func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
-	every := tr.path.scoutEvery()
+func (s *Record) strike(now time.Time, tr *trial) {
+	every := tr.Path.scoutEvery()
 	if now.Before(tr.suspendedUntil) {
 		return
 	}
@@ -45,10 +45,10 @@ func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
 	if now.Sub(tr.struck) < every {
 		return
 	}
-	tr.strikes, tr.struck, p.ways.struck = tr.strikes+1, now, now
+	tr.strikes, tr.struck, s.struck = tr.strikes+1, now, now
 	if tr.strikes < maxStrikes {
-		if p.ways.failsAtEveryTurn(now, tr.way) {
-			t.despair(now, p, tr.way)
+		if s.failsAtEveryTurn(now, tr.Way) {
+			s.Despair(now, tr.Way)
 		}
 		return
 	}
@@ -58,62 +58,65 @@ func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
 	}
 	length := min(max(2*tr.suspension, firstSuspension), mostSuspension)
 	tr.conduct = conduct{strikes: maxStrikes / 2, struck: now.Add(length), suspension: length, suspendedUntil: now.Add(length)}
-	p.ways.struck = tr.struck
-	p.ways.setLost(tr, true)
-	t.stale = true
-	t.findRefuge(now, p, tr)
+	s.struck = tr.struck
+	s.setLost(tr, true)
+	s.scouts.carrier.WayLost()
+	s.findRefuge(now, tr)
 }
 
 // failsAtEveryTurn reports whether the ways that differ from w only in their turn have enough strikes between them.
 // The fault is then in what they share, and each would take long to be suspended by its own.
-func (s *scouting) failsAtEveryTurn(now time.Time, w way) bool {
+func (s *Record) failsAtEveryTurn(now time.Time, w Way) bool {
 	const leastTurns = 3
 	turns, strikes := 0, 0
-	for w.turn = 0; w.turn < wire.Turns; w.turn++ {
-		if tr := s.byWay[w]; tr != nil && tr.strikes > 0 && tr.poor() && now.Sub(tr.struck) <= strikeLife*w.path.scoutEvery() {
+	for w.Turn = 0; w.Turn < wire.Turns; w.Turn++ {
+		if tr := s.byWay[w]; tr != nil && tr.strikes > 0 && tr.poor() && now.Sub(tr.struck) <= strikeLife*w.Path.scoutEvery() {
 			turns, strikes = turns+1, strikes+tr.strikes
 		}
 	}
 	return turns >= leastTurns && strikes >= maxStrikes
 }
 
-// arrived notes a flight's acknowledgement. A late one shows that it was not lost after all.
-func (s *scouting) arrived(now time.Time, f *flight) {
-	if now.Sub(s.struck) > strikeLife*f.path.scoutEvery() {
+// Arrived notes a flight's acknowledgement. If the flight was held against its way, it was not lost after all.
+func (s *Record) Arrived(now time.Time, w Way, struck bool) {
+	if now.Sub(s.struck) > strikeLife*w.Path.scoutEvery() {
 		return
 	}
-	if tr := s.byWay[f.way]; tr != nil {
+	if tr := s.byWay[w]; tr != nil {
 		tr.arrived++
-		if f.struck {
+		if struck {
 			tr.missed--
 		}
 	}
 }
 
+// Missed holds a flight against its way.
+func (s *Record) Missed(now time.Time, w Way) { s.strike(now, s.trial(w)) }
+
 // findRefuge follows a suspension, which may have left no relay for the shortest path. The fault may be at
 // a third site or at a lane's far end, and nothing tells which, so the remedy is drawn by lot.
-func (t *Transport) findRefuge(now time.Time, p *peer, suspended *trial) {
-	s, r := &p.ways, t.route(now, p.host.Site)
-	if r.shortest == nil {
+func (s *Record) findRefuge(now time.Time, suspended *trial) {
+	r := s.atlas.Route(now, s.host.Site)
+	if r.Shortest == nil {
 		return
 	}
-	if relay, _ := t.open(p, r.shortest, wire.Control, nil); relay != nil {
+	if relay, _ := s.Open(r.Shortest, wire.Control, nil); relay != nil {
 		return
 	}
-	var others []way
-	for _, w := range t.everyWay(now, r.to) {
-		for ; w.turn == 0 || (len(w.path.sites) > 2 && w.turn < wire.Turns); w.turn++ {
-			if !s.isLost(w) {
+	var others []Way
+	for _, w := range s.atlas.everyWay(now, r.To) {
+		for ; w.Turn == 0 || (len(w.Path.Sites) > 2 && w.Turn < wire.Turns); w.Turn++ {
+			if !s.IsLost(w) {
 				others = append(others, w)
 			}
 		}
 	}
-	if len(others) > 0 && t.cfg.Rand.IntN(2) == 0 {
-		s.refuge = others[t.cfg.Rand.IntN(len(others))]
+	if len(others) > 0 && s.scouts.rand.IntN(2) == 0 {
+		s.refuge = others[s.scouts.rand.IntN(len(others))]
 		return
 	}
-	t.scout(now, p, suspended.way, wire.Elsewhere)
-	t.Access.Doubt(now)
+	s.scout(now, suspended.Way, wire.Elsewhere)
+	s.atlas.access.Doubt(now)
 	for _, tr := range s.trials { // some now lead to other relays
 		if now.Before(tr.suspendedUntil) {
 			tr.conduct = conduct{}
@@ -122,18 +125,11 @@ func (t *Transport) findRefuge(now time.Time, p *peer, suspended *trial) {
 	}
 }
 
-// despairOf asks for new ways if a message has failed by many, each too seldom to be suspended.
-func (t *Transport) despairOf(now time.Time, f *flight) {
-	const hopelessAfter = 2 * desperateAfter
-	if f.message.failures >= hopelessAfter {
-		t.despair(now, f.message.peer, f.way)
-	}
-}
-
-func (t *Transport) despair(now time.Time, p *peer, w way) {
-	if now.Sub(p.ways.gaveUp) >= despairAfter*w.path.scoutEvery() {
-		p.ways.gaveUp = now
-		t.scout(now, p, w, wire.Elsewhere)
-		t.Access.Doubt(now)
+// Despair asks for new ways, unless it has lately.
+func (s *Record) Despair(now time.Time, w Way) {
+	if now.Sub(s.gaveUp) >= despairAfter*w.Path.scoutEvery() {
+		s.gaveUp = now
+		s.scout(now, w, wire.Elsewhere)
+		s.atlas.access.Doubt(now)
 	}
 }

@@ -1,4 +1,4 @@
-package transport
+package peers
 
 import (
 	"cmp"
@@ -42,52 +42,52 @@ type contest struct {
 // lifetime bounds how long a process has been running: it cannot always tell its pauses from leaps of its clock.
 type lifetime struct{ most, least time.Duration }
 
-func (t *Transport) lifetime(now time.Time) lifetime {
-	return lifetime{now.Sub(t.born) - t.leaps.total, t.awake}
+func (d *Directory) lifetime(now time.Time) lifetime {
+	return lifetime{now.Sub(d.born) - d.leaps.total, d.awake}
 }
 
 // Paused returns for how long this process has been, in all.
-func (t *Transport) Paused(now time.Time) time.Duration {
-	own := t.lifetime(now)
+func (d *Directory) Paused(now time.Time) time.Duration {
+	own := d.lifetime(now)
 	return own.most - own.least
 }
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
-func (t *Transport) OnReplaced(do func(now time.Time)) { t.onReplaced = append(t.onReplaced, do) }
+func (d *Directory) OnReplaced(do func(now time.Time)) { d.onReplaced = append(d.onReplaced, do) }
 
 // Replaced reports whether that has happened.
-func (t *Transport) Replaced() bool { return t.replaced }
+func (d *Directory) Replaced() bool { return d.replaced }
 
-func (t *Transport) stepDown(now time.Time) {
-	t.replaced = true
-	for _, do := range t.onReplaced {
+func (d *Directory) stepDown(now time.Time) {
+	d.replaced = true
+	for _, do := range d.onReplaced {
 		do(now)
 	}
 }
 
-func (p *peer) isFormer(incarnation uint64) bool { return slices.Contains(p.former, incarnation) }
+func (p *Peer) isFormer(incarnation uint64) bool { return slices.Contains(p.former, incarnation) }
 
-// mayCallAll allows a few answers to all of a host's processes in each helloEvery. Among three or more, each would bring several, without end.
-func (p *peer) mayCallAll(now time.Time) bool {
+// mayCallAll allows a few answers to all of a host's processes in each HelloEvery. Among three or more, each would bring several, without end.
+func (p *Peer) mayCallAll(now time.Time) bool {
 	const most = 8
-	if earliest := now.Add(-helloEvery); p.calledAll.Before(earliest) {
+	if earliest := now.Add(-HelloEvery); p.calledAll.Before(earliest) {
 		p.calledAll = earliest
 	}
 	if !p.calledAll.Before(now) {
 		return false
 	}
-	p.calledAll = p.calledAll.Add(helloEvery / most)
+	p.calledAll = p.calledAll.Add(HelloEvery / most)
 	return true
 }
 
-// rebuff answers a packet that is not from the believed process to this one.
-func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
+// Rebuff answers a packet that is not from the believed process to this one.
+func (d *Directory) Rebuff(now time.Time, p *Peer, from uint64) {
 	switch {
 	case !p.isFormer(from):
-		t.greet(now, p)
-	case now.Sub(p.rebuffed) >= helloEvery:
+		d.Greet(now, p)
+	case now.Sub(p.rebuffed) >= HelloEvery:
 		p.rebuffed = now
-		t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, 0, false, from))
+		d.carrier.PostSigned(now, p, wire.Everyone, d.writeHello(now, p, 0, false, from))
 	}
 }
 
@@ -95,8 +95,8 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 //
 // What is known of the present one's age may be too little: its hello may have been delayed, or this machine
 // suspended since. So nobody is dismissed in its favour until it has answered again.
-func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime, born birth) bool {
-	own := t.lifetime(now)
+func (d *Directory) prevails(now time.Time, p *Peer, other uint64, its lifetime, born birth) bool {
+	own := d.lifetime(now)
 	present := lifetime{own.most + p.older.most, own.least + p.older.least}
 	// Time in which the present one was not awake counts, since one that is frozen is the likeliest to be replaced; but not a leap that this host has seen its clock make.
 	age := max(present.least, min(present.most, own.most+p.olderAtFirst))
@@ -110,7 +110,7 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime,
 	case dated && cmp.Or(born.compare(p.birth), cmp.Compare(other, p.incarnation)) > 0:
 	case !dated && its.most+usualDelay < present.least:
 	case p.contest.rival != other:
-		p.contest, p.challenge = contest{rival: other, began: now, asked: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, t.cfg.Rand.Uint64()|1
+		p.contest, p.challenge = contest{rival: other, began: now, asked: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, d.rand.Uint64()|1
 		return false
 	case !p.contest.defended:
 		return now.Sub(p.contest.began) >= contestTime
@@ -129,7 +129,7 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime,
 		}
 	case its.most+now.Sub(p.contest.asked) >= age: // its hello may be that old
 		if c := &p.contest; c.rivalOlder < c.believedOlder && c.renewals < maxRenewals { // another peer may have dismissed the present one
-			c.asked, c.answered, c.renewals, p.challenge = now, time.Time{}, c.renewals+1, t.cfg.Rand.Uint64()|1
+			c.asked, c.answered, c.renewals, p.challenge = now, time.Time{}, c.renewals+1, d.rand.Uint64()|1
 		} else {
 			p.dismiss(other)
 		}
@@ -139,27 +139,18 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime,
 	return true
 }
 
-func (p *peer) dismiss(incarnation uint64) {
+func (p *Peer) dismiss(incarnation uint64) {
 	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], incarnation)
 }
 
 // Attached reports whether any of its site's relays is in touch with this host.
-func (t *Transport) Attached() bool { return t.Access.Nth(0) != nil }
+func (d *Directory) Attached() bool { return d.access.Nth(0) != nil }
 
 // Reaches reports whether a path to a site is known.
-func (t *Transport) Reaches(to mesh.Site) bool { return t.Access.PathTo(to) != nil }
+func (d *Directory) Reaches(to mesh.Site) bool { return d.access.PathTo(to) != nil }
 
-// lists reports whether a host's relays have lately said that it is running.
-func (t *Transport) lists(h mesh.Host) bool {
-	table := t.Access.Table
+// Lists reports whether a host's relays have lately said that it is running.
+func (d *Directory) Lists(h mesh.Host) bool {
+	table := d.access.Table
 	return int(h.Site) < len(table) && table[h.Site].Age < mesh.RowLife && table[h.Site].Hosts.Has(h.ID)
-}
-
-// Knock is Post for a host that may well be idle. Unless it is listed, its silence starts no search for other ways.
-func (t *Transport) Knock(now time.Time, to mesh.Host, typ Type, head, body []byte) {
-	if p := t.peer(to); p.confirmed || t.lists(to) {
-		t.Post(now, to, typ, head, body)
-	} else {
-		t.sendHello(now, p, 0, true, false)
-	}
 }

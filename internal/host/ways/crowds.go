@@ -1,4 +1,4 @@
-package transport
+package ways
 
 import "github.com/braid-net/braid/internal/proto/mesh"
 
@@ -35,8 +35,8 @@ func (c *crowds) add(from mesh.Site) {
 	}
 }
 
-// onlyCrowded reports whether a route has no detour beside a path, whose links many pairs share so that their least windows
+// OnlyCrowded reports whether a route has no detour beside a path, whose links many pairs share so that their least windows
 // cannot fit. More bounces would only show that again, each after seconds, while other paths took the room.
-func (r *route) onlyCrowded(p *path) bool {
-	return p == r.shortest && len(r.detours) == 0 && seconds(minWindow/p.share) > pacedWait
+func (r *Route) OnlyCrowded(p *Path) bool {
+	return p == r.Shortest && len(r.Detours) == 0 && Seconds(MinWindow/p.Share) > pacedWait
 }

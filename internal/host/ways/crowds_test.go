@@ -1,4 +1,4 @@
-package transport
+package ways
 
 import (
 	"testing"
@@ -19,27 +19,28 @@ func TestAPathsShareFollowsThePairsThatNeedItsLinks(t *testing.T) {
 			}
 		}
 		c.update(table)
-		p := path{sites: []mesh.Site{7, 8}}
+		p := Path{Sites: []mesh.Site{7, 8}}
 		p.survey(table, &c, 1)
-		if p.share != want {
-			t.Errorf("with links that reach %d sites on, the share is %v", reach, p.share)
+		if p.Share != want {
+			t.Errorf("with links that reach %d sites on, the share is %v", reach, p.Share)
 		}
 	}
 }
 
 func TestAPaceHoldsOneClassUntilTheQueuesHaveGone(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	p := &path{sites: []mesh.Site{0, 1, 2}, capacity: 1e6}
-	f := &flight{message: &Message{Class: wire.Bulk}, sent: now}
-	p.slow(now, f)
-	f.paced = p.paces[wire.Bulk].spend(now, wire.ChunkSize)
+	p := &Path{Sites: []mesh.Site{0, 1, 2}, Capacity: 1e6, window: MinWindow}
+	sent := now
+	p.Slow(now, wire.Bulk, sent)
+	paced := p.Depart(now, 1, wire.Bulk, wire.ChunkSize)
+	p.Land(wire.ChunkSize)
 	now = now.Add(time.Second)
-	p.adjustPace(now, f, jamTime)
-	if !f.paced || p.askWindow(now, wire.Bulk) || !p.askWindow(now, wire.Collective) {
+	p.AdjustPace(now, wire.Bulk, sent, JamTime)
+	if !paced || p.AskWindow(now, wire.Bulk) || !p.AskWindow(now, wire.Collective) {
 		t.Errorf("the paces are %+v", p.paces)
 	}
-	p.adjustPace(now, f, 0)
-	if !p.askWindow(now, wire.Bulk) {
+	p.AdjustPace(now, wire.Bulk, sent, 0)
+	if !p.AskWindow(now, wire.Bulk) {
 		t.Error("the pace has outlasted the queues")
 	}
 }

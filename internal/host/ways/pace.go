@@ -1,4 +1,4 @@
-package transport
+package ways
 
 import (
 	"time"
@@ -11,8 +11,6 @@ import (
 // furthest to go never arrive. So a path that keeps bouncing a chunk gets a pace, and in return relays let its chunks wait.
 
 const (
-	// A chunk that has bounced so often has no better way.
-	paceAfter = 3
 	// A pace is halved by chunks that queue for over pacedWait at third sites, and otherwise gains the path's capacity in paceRise.
 	pacedWait = 2 * time.Second
 	paceRise  = 200 * time.Second
@@ -31,7 +29,7 @@ type pace struct {
 }
 
 func (p *pace) allows(now time.Time) bool {
-	return p.rate == 0 || now.Sub(p.sent) >= seconds(float64(p.size+controlAhead)/p.rate)
+	return p.rate == 0 || now.Sub(p.sent) >= Seconds(float64(p.size+controlAhead)/p.rate)
 }
 
 // spend notes a chunk, and reports whether it is paced.
@@ -40,31 +38,31 @@ func (p *pace) spend(now time.Time, size int) bool {
 	return p.rate > 0
 }
 
-// slow begins the pace of a flight's class, or halves it, once for each round trip's worth of bad news.
-func (p *path) slow(now time.Time, f *flight) {
-	pace := &p.paces[f.message.Class]
-	if f.sent.Before(pace.cut) {
+// Slow begins the pace of a flight's class, or halves it, once for each round trip's worth of bad news.
+func (p *Path) Slow(now time.Time, class wire.Class, sent time.Time) {
+	pace := &p.paces[class]
+	if sent.Before(pace.cut) {
 		return
 	}
 	if pace.rate == 0 {
-		pace.rate = p.capacity * firstPace
+		pace.rate = p.Capacity * firstPace
 	} else {
-		pace.rate = min(pace.rate/2, wire.ChunkSize/now.Sub(f.sent).Seconds())
+		pace.rate = min(pace.rate/2, wire.ChunkSize/now.Sub(sent).Seconds())
 	}
 	pace.rate, pace.cut, pace.changed = max(pace.rate, leastPace), now, now
 }
 
-// adjustPace learns from a paced flight that queued for wait at third sites.
-func (p *path) adjustPace(now time.Time, f *flight, wait time.Duration) {
-	switch pace := &p.paces[f.message.Class]; {
-	case !f.paced || pace.rate == 0:
+// AdjustPace learns from a paced flight that queued for wait at third sites.
+func (p *Path) AdjustPace(now time.Time, class wire.Class, sent time.Time, wait time.Duration) {
+	switch pace := &p.paces[class]; {
+	case pace.rate == 0:
 	case wait < transitWait:
 		pace.rate = 0
 	case wait > pacedWait:
-		p.slow(now, f)
+		p.Slow(now, class, sent)
 	default:
-		pace.rate, pace.changed = pace.rate+p.capacity*now.Sub(pace.changed).Seconds()/paceRise.Seconds(), now
-		if pace.rate*now.Sub(f.sent).Seconds() > 2*minWindow || pace.rate > p.capacity { // the window can take over
+		pace.rate, pace.changed = pace.rate+p.Capacity*now.Sub(pace.changed).Seconds()/paceRise.Seconds(), now
+		if pace.rate*now.Sub(sent).Seconds() > 2*MinWindow || pace.rate > p.Capacity { // the window can take over
 			pace.rate = 0
 		}
 	}

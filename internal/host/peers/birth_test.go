@@ -1,11 +1,9 @@
-package transport
+package peers
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -17,13 +15,13 @@ func (drain) Protocol() wire.Protocol { return wire.Newest }
 
 // newborn is a process with one relay, and its own clock.
 type newborn struct {
-	*Transport
+	*Directory
 	now time.Time
 }
 
 func newNewborn(site mesh.Site, seed uint64) *newborn {
-	self, now := mesh.Host{Site: site}, time.Unix(1e9, 0)
-	return &newborn{New(Config{Self: self, Hosts: []int{1, 1}, Relays: []uint8{0}, Credentials: badge.Of(self), Rand: rand.New(rand.NewPCG(seed, 0))}, now), now}
+	now := time.Unix(1e9, 0)
+	return &newborn{newProcess(site, seed, now), now}
 }
 
 func (n *newborn) live(d time.Duration) {
@@ -35,19 +33,23 @@ func (n *newborn) live(d time.Duration) {
 // miss is a pause or a leap, if it is long.
 func (n *newborn) miss(d time.Duration) {
 	n.now = n.now.Add(d)
-	n.Tick(n.now)
+	if d > time.Second {
+		d = 0
+	}
+	n.Tick(n.now, d)
+	n.access.Tick(n.now)
 }
 
 func (n *newborn) attach() {
-	n.Access.Attach(0, drain{})
+	n.access.Attach(0, drain{})
 	status := make(wire.Status, 2)
-	n.FromRelay(n.now, 0, status.Frame(wire.Newest))
-	n.Access.Report(n.now, false, func() mesh.Work { return mesh.Work{} })
+	n.access.Receive(n.now, 0, status.Frame(wire.Newest))
+	n.access.Report(n.now, false, func() mesh.Work { return mesh.Work{} })
 }
 
 func (n *newborn) hear(number uint64) {
 	bulletin := wire.Bulletin{Table: mesh.NewTable(2), Serial: wire.Serial{Life: 1, Number: number}}
-	n.FromRelay(n.now, 0, wire.With(wire.Header{Kind: wire.KindBulletin}, wire.AppendBulletin(nil, bulletin)))
+	n.access.Receive(n.now, 0, wire.With(wire.Header{Kind: wire.KindBulletin}, wire.AppendBulletin(nil, bulletin)))
 }
 
 func TestASuccessorWhoseClockLeapsBeforeItsFirstBulletinIsNotDismissed(t *testing.T) {
@@ -61,16 +63,16 @@ func TestASuccessorWhoseClockLeapsBeforeItsFirstBulletinIsNotDismissed(t *testin
 		next.miss(time.Minute)
 		next.hear(21)
 
-		p, both := judge.peer(old.Self()), []*newborn{next, old}
+		p, both := judge.Of(old.self), []*newborn{next, old}
 		if oldFirst {
 			both = []*newborn{old, next}
 		}
 		for range 40 {
-			judge.miss(helloEvery)
+			judge.miss(HelloEvery)
 			for _, from := range both {
-				from.miss(helloEvery)
-				hello := from.writeHello(from.now, from.peer(judge.Self()), p.challenge, false, 0)
-				judge.hello(judge.now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+				from.miss(HelloEvery)
+				hello := from.writeHello(from.now, from.Of(judge.self), p.challenge, false, 0)
+				judge.TakeHello(judge.now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: hello}))
 			}
 		}
 		if !p.isFormer(old.incarnation) || p.isFormer(next.incarnation) {
@@ -89,8 +91,8 @@ func TestAFirstBulletinThatMayBeLateDatesNoProcess(t *testing.T) {
 		before(n)
 		n.hear(200)
 		n.live(time.Second)
-		if born := n.birth(); n.Access.FirstAt.IsZero() || born != (birth{}) {
-			t.Errorf("%s, and it is dated %v by a bulletin of %v", name, born, n.Access.FirstAt)
+		if born := n.birth(); n.access.FirstAt.IsZero() || born != (birth{}) {
+			t.Errorf("%s, and it is dated %v by a bulletin of %v", name, born, n.access.FirstAt)
 		}
 	}
 }

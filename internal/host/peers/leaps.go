@@ -1,4 +1,4 @@
-package transport
+package peers
 
 import "time"
 

@@ -1,10 +1,10 @@
-package transport
+package questions
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/peers"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -31,10 +31,10 @@ type referrals struct {
 }
 
 // refer does so with a question that has just been asked of a far site, if that is due.
-func (t *Transport) refer(now time.Time, to mesh.Site, q panel.Question) {
-	r := &t.referrals
+func (a *Asker) refer(now time.Time, to mesh.Site, q panel.Question) {
+	r := &a.referrals
 	var silent []uint8
-	for _, id := range mesh.Merge(slices.Clone(q.Relays), t.RelaysOf(to), mesh.MaxRelays) {
+	for _, id := range mesh.Merge(slices.Clone(q.Relays), a.RelaysOf(to), mesh.MaxRelays) {
 		relay := panel.Address{Site: to, Relay: id}
 		switch since, asked := r.awaited[relay]; {
 		case !q.IsFor(id):
@@ -47,49 +47,47 @@ func (t *Transport) refer(now time.Time, to mesh.Site, q panel.Question) {
 	if len(silent) == 0 {
 		return
 	}
-	hosts := slices.DeleteFunc(slices.Collect(maps.Values(t.peers)), func(p *peer) bool {
-		return p.host.Site != to || !p.confirmed || p.protocol < referralsFrom || now.Sub(p.heard) > keepAlive
-	})
+	hosts := slices.DeleteFunc(a.peers.InTouch(now, to), func(p *peers.Peer) bool { return p.Protocol() < referralsFrom })
 	if len(hosts) > 0 {
-		slices.SortFunc(hosts, func(a, b *peer) int { return int(a.host.ID) - int(b.host.ID) })
 		r.turn, q.Relays = r.turn+1, silent
-		t.postReferral(now, hosts[r.turn%len(hosts)].host, false, wire.Append(nil, wire.Newest, q))
+		a.postReferral(now, hosts[r.turn%len(hosts)].Host, false, wire.Append(nil, wire.Newest, q))
 	}
 }
 
-func (t *Transport) postReferral(now time.Time, to mesh.Host, isAnswer bool, body []byte) {
+func (a *Asker) postReferral(now time.Time, to mesh.Host, isAnswer bool, body []byte) {
 	if len(body) <= mostReferred {
-		t.Post(now, to, typeReferral, wire.AppendBool(nil, isAnswer), body)
+		a.carrier.PostReferral(now, to, wire.AppendBool(nil, isAnswer), body)
 	}
 }
 
-func (t *Transport) takeReferral(now time.Time, from mesh.Host, payload []byte) Verdict {
+// TakeReferral borrows what a peer's Asker has posted.
+func (a *Asker) TakeReferral(now time.Time, from mesh.Host, payload []byte) (valid bool) {
 	reader := wire.NewReader(payload)
 	if reader.Bool() {
 		answer := wire.Read[panel.Answer](&reader)
 		if reader.Err() != nil || answer.Voter.Life == 0 || answer.Voter.Site != from.Site {
-			return Invalid
+			return false
 		}
-		t.useAnswer(now, answer)
-		return Used
+		a.useAnswer(now, answer)
+		return true
 	}
 	q := wire.Read[panel.Question](&reader)
 	if reader.Err() != nil {
-		return Invalid
+		return false
 	}
-	if len(t.referrals.referrers) >= mostReferrers {
-		clear(t.referrals.referrers)
+	if len(a.referrals.referrers) >= mostReferrers {
+		clear(a.referrals.referrers)
 	}
-	t.referrals.referrers[q.Asker] = from
-	t.Ask(now, t.cfg.Self.Site, q)
-	return Used
+	a.referrals.referrers[q.Asker] = from
+	a.Ask(now, a.self.Site, q)
+	return true
 }
 
 // passBack sends an answer to the host that referred its question, and reports whether there is one.
-func (t *Transport) passBack(now time.Time, answer panel.Answer) bool {
-	to, referred := t.referrals.referrers[answer.Asker]
+func (a *Asker) passBack(now time.Time, answer panel.Answer) bool {
+	to, referred := a.referrals.referrers[answer.Asker]
 	if referred {
-		t.postReferral(now, to, true, wire.Append(nil, wire.Newest, answer))
+		a.postReferral(now, to, true, wire.Append(nil, wire.Newest, answer))
 	}
 	return referred
 }

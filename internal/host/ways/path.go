@@ -1,0 +1,210 @@
+package ways
+
+import (
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// transitWait is how long a path's chunks queue at third sites when the
+	// path gets exactly its planned rate.
+	transitWait = 30 * time.Millisecond
+	// Below CalmWait there is no queue to speak of, and a window grows quickly.
+	CalmWait = 8 * time.Millisecond
+	// MinWindow is the least that a window shrinks to.
+	MinWindow = 2 * wire.ChunkSize
+	maxWindow = 512 << 20
+	// JamTime is the queue that makes a path jammed.
+	JamTime = 500 * time.Millisecond
+	// After this long unused, a path's window starts again from the plan.
+	windowLife = time.Second
+	// mostAhead is what the least window takes a path that crawls.
+	mostAhead = 4 * time.Second
+	// controlAhead is a packet, which is the least that a control message may wait for.
+	controlAhead = 1500
+)
+
+// Path is one chain of sites, as this endpoint uses it.
+//
+// Credit from the first relay says nothing of the links beyond it, so a path
+// also has a window. Relays stamp each chunk with the time that it queued at
+// third sites, and the window settles where the path keeps rate x transitWait
+// bytes in those queues, as in FAST TCP. Paths that share a link then share it
+// in proportion to their planned rates, however wrong or old the plan.
+type Path struct {
+	Sites []mesh.Site
+	bytes uint64
+	Pass  float64 // of a route's planned paths, the lowest is next
+	used  time.Time
+
+	// From the table and the plan.
+	RTT      time.Duration // with no queues
+	Delay    time.Duration // one way, with the present queues
+	Held     time.Duration // the part of that delay which every other path would have too
+	Backlog  time.Duration // to send what endpoints already have for its links
+	Capacity float64       // of its narrowest link
+	Back     float64       // and of the narrowest in the other direction
+	Share    float64       // the least that a link has for each pair of sites that needs it
+	Rate     float64       // this host's part of the planned rate, or else of the capacity
+	planned  float64       // the last planned rate
+
+	Flights  fifo.Queue[Departure] // in order of sending, but for those given more time; some have landed
+	inFlight int
+	window   float64
+	limited  time.Time // when the window last held a message back
+	cut      time.Time
+	paces    [wire.Classes]pace
+	smooth   time.Duration // round trip from sending to acknowledgement
+	jitter   time.Duration
+}
+
+// Departure names a flight, for its sender to time.
+type Departure struct {
+	Number uint64
+	Sent   time.Time
+}
+
+// Depart notes a flight, and reports whether it is paced.
+func (p *Path) Depart(now time.Time, number uint64, class wire.Class, size int) (paced bool) {
+	p.Flights.Push(Departure{number, now})
+	if class != wire.Control {
+		p.inFlight, p.bytes, p.used = p.inFlight+size, p.bytes+uint64(size), now
+	}
+	return p.paces[class].spend(now, size)
+}
+
+// Land takes a chunk out of the window.
+func (p *Path) Land(size int) { p.inFlight -= size }
+
+// Paced reports whether a class's pace holds its next chunk back.
+func (p *Path) Paced(now time.Time, class wire.Class) bool { return !p.paces[class].allows(now) }
+
+// Full reports whether the window has no room.
+func (p *Path) Full() bool { return float64(p.inFlight) >= p.window || p.Brimful() }
+
+func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
+	p.Share = math.MaxUint32
+	p.RTT, p.Delay, p.Backlog, p.Capacity, p.Back = 0, 0, 0, math.MaxUint32, math.MaxUint32
+	for i := 1; i < len(p.Sites); i++ {
+		row := table[p.Sites[i-1]]
+		l := row.Links[p.Sites[i]]
+		l.Capacity = l.CapacityOrAssumed()
+		p.RTT += l.RTT + 2*l.Lag
+		p.Delay += l.RTT/2 + l.Lag + l.Wait
+		backlog := float64(row.Work.To[p.Sites[i]].Total()) / l.Capacity
+		if i > 1 { // the ends' uplinks are the same for every path
+			backlog = max(backlog, row.Draining())
+		}
+		p.Backlog += Seconds(backlog)
+		p.Capacity = min(p.Capacity, l.Capacity)
+		p.Share = min(p.Share, l.Capacity/float64(max(crowds.pairs[p.Sites[i-1]][p.Sites[i]], 1)))
+		p.Back = min(p.Back, table[p.Sites[i]].Links[p.Sites[i-1]].CapacityOrAssumed())
+	}
+	p.Held = p.heldFor(table)
+	// Unplanned, it asks for less than a planned path would.
+	p.Rate = p.Capacity / float64(2*hosts)
+}
+
+func (p *Path) setRate(rate float64) {
+	p.Rate = rate
+	if rate > 1.5*p.planned {
+		p.window = max(p.window, p.firstWindow())
+	}
+	p.planned = rate
+}
+
+func (p *Path) firstWindow() float64 {
+	switch len(p.Sites) {
+	case 1:
+		return 4 << 20 // within the site, where no credit applies
+	case 2:
+		return maxWindow // credit is enough, until something bounces
+	}
+	return max(p.Rate*(p.RTT+access.QueueTime+2*transitWait).Seconds(), MinWindow)
+}
+
+// Jammed reports whether the path's queues are so long that it holds up more than it carries.
+func (p *Path) Jammed() bool { return p.Delay-p.Held-p.RTT/2 > JamTime }
+
+// Clear reports whether the path could take a chunk without jamming. Where all links
+// are so slow that one chunk does, it would be rescued from each in turn, for ever.
+func (p *Path) Clear() bool {
+	return p != nil && p.Delay-p.RTT/2+Seconds(wire.ChunkSize/p.Capacity) <= JamTime
+}
+
+// Crawls reports whether one chunk takes the path seconds.
+func (p *Path) Crawls() bool { return p.Capacity < access.Crawl }
+
+// Brimful reports whether the path has seconds of chunks to carry already. More would go to
+// other lanes, which share the link, so that none arrived for minutes.
+func (p *Path) Brimful() bool {
+	return p.inFlight >= MinWindow && Seconds(float64(p.inFlight)/p.Capacity) >= mostAhead+p.RTT
+}
+
+// Shuns reports whether the path's first lane from a relay is one to avoid.
+func (p *Path) Shuns(r *access.Relay) bool { return len(p.Sites) > 1 && r.Shunned(p.Sites[1]) }
+
+// AskWindow reports whether the window has room, and notes it if not. A window that has rested starts afresh.
+func (p *Path) AskWindow(now time.Time, class wire.Class) bool {
+	if p.Paced(now, class) {
+		return false
+	}
+	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
+		p.window = p.firstWindow()
+	}
+	if !p.Full() {
+		return true
+	}
+	p.limited = now
+	return false
+}
+
+// Delivered learns from a chunk that took rtt in all, and queued for wait at third sites.
+func (p *Path) Delivered(now time.Time, size int, rtt, wait time.Duration) {
+	if p.smooth == 0 {
+		p.smooth, p.jitter = rtt, rtt/4
+	}
+	p.jitter += ((rtt - p.smooth).Abs() - p.jitter) / 8
+	p.smooth += (rtt - p.smooth) / 8
+
+	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
+	perRoundTrip := (p.Rate*transitWait.Seconds() - queued) / 2
+	if wait < CalmWait {
+		perRoundTrip = max(perRoundTrip, p.window/2)
+	}
+	if perRoundTrip < 0 || (now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth) {
+		p.window = min(max(p.window+perRoundTrip*float64(size)/max(p.window, MinWindow), MinWindow), maxWindow)
+	}
+}
+
+// Congested shrinks the window, once for each round trip's worth of bad news.
+func (p *Path) Congested(now time.Time) {
+	if now.Sub(p.cut) > max(p.smooth, p.RTT) {
+		p.cut, p.window = now, max(min(p.window, float64(p.inFlight))/2, MinWindow)
+	}
+}
+
+// Timeout returns how long a message may go unacknowledged. Lanes repair loss
+// by themselves, which takes a second round trip, so there is time for that.
+func (p *Path) Timeout(class wire.Class, size int) time.Duration {
+	const allowance = 200 * time.Millisecond
+	// The time to send matters only on a very slow link. A control message waits for no
+	// chunk, and there a lost one would otherwise hold up its stream for a minute.
+	ahead := wire.ChunkSize
+	if class == wire.Control {
+		ahead = max(size, controlAhead)
+	} else if p.Crawls() { // chunks on several lanes share the link, and a copy would only be one more
+		ahead = min(max(ahead, p.inFlight/2), 3*ahead)
+	}
+	sending := Seconds(4 * float64(ahead) / p.Capacity)
+	queues := min(p.Delay-p.RTT/2, 300*time.Millisecond)
+	return min(max(p.smooth+4*p.jitter, 2*(p.RTT+queues)+allowance), 5*time.Second) + sending
+}
+
+// Seconds converts a time that has been reckoned from a rate, and so may be endless.
+func Seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

@@ -8,4 +8,4 @@ import (
 	"github.com/braid-net/braid/internal/run/cli"
 )
 
-func main() { os.Exit(cli.Main(command.New())) }
+func main() { os.Exit(cli.Main(command.New(), command.NewPlan())) }

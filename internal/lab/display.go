@@ -110,7 +110,7 @@ func (d *display) step(r *Report, s Step) {
 	if !s.Verified {
 		verdict = "NOT VERIFIED"
 	}
-	d.line("%s  floor %5.2f s  %8s  %s", text, s.FloorS, byteSize(s.WANBytes), verdict)
+	d.line("%s  least %5.2f s  floor %5.2f s  %8s  %s", text, s.LeastS, s.FloorS, byteSize(s.WANBytes), verdict)
 	d.details("an attempt failed: ", s.Aborts)
 	var uncommitted []string
 	for site, outcome := range s.Outcomes {
@@ -161,8 +161,8 @@ func (d *display) summary(r *Report) {
 	if r.Unshaped != "" {
 		caveat = " (unshaped)"
 	}
-	d.line("mean %s %.2f s, worst %.2f s, floor %.2f s, %d of %d steps verified%s",
-		what, r.MeanS, r.WorstS, r.MeanFloorS, r.VerifiedSteps, r.PlannedSteps, caveat)
+	d.line("mean %s %.2f s, worst %.2f s, least %.2f s, floor %.2f s, %d of %d steps verified%s",
+		what, r.MeanS, r.WorstS, r.MeanLeastS, r.MeanFloorS, r.VerifiedSteps, r.PlannedSteps, caveat)
 }
 
 func (d *display) clusters(r *Report) {

@@ -12,6 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/ops/watch"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
@@ -50,6 +51,7 @@ type Report struct {
 	WorstS     float64 `json:"worst_s"`
 	P99S       float64 `json:"p99_s"`
 	MeanFloorS Seconds `json:"mean_floor_s"`
+	MeanLeastS Seconds `json:"mean_least_s"`
 
 	WANBytes          uint64            `json:"wan_bytes"`
 	OverflowBytes     uint64            `json:"overflow_bytes"`
@@ -77,6 +79,8 @@ type Step struct {
 	SummedS  float64                     `json:"summed_s,omitempty"` // sync_s without the commit
 	StreamsS float64                     `json:"streams_s,omitempty"`
 	FloorS   Seconds                     `json:"floor_s"`
+	LeastS   Seconds                     `json:"least_s"`
+	Binding  []least.Limit               `json:"binding,omitempty"` // what sets least_s
 	Outcomes map[string]workload.Outcome `json:"outcomes"`
 	Verified bool                        `json:"verified"`
 	Problems []string                    `json:"problems,omitempty"`
@@ -162,10 +166,11 @@ func (r *Report) add(step Step) {
 
 	n := len(r.Steps)
 	times := make([]float64, n)
-	r.MeanS, r.MeanFloorS = 0, 0
+	r.MeanS, r.MeanFloorS, r.MeanLeastS = 0, 0, 0
 	for i, s := range r.Steps {
 		times[i] = r.timeOf(s)
 		r.MeanS += times[i] / float64(n)
+		r.MeanLeastS += s.LeastS / Seconds(n)
 		r.MeanFloorS += s.FloorS / Seconds(n)
 	}
 	slices.Sort(times)

@@ -240,6 +240,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step := record.judge()
 	step.Step, step.StartS = n, record.start.Sub(r.zero).Seconds()
 	step.FloorS = Seconds(floor.Seconds(record.scenario, r.report.Floor, step.StartS))
+	step.LeastS, step.Binding = r.least(record.scenario.Sites, step.StartS)
 	step.WANBytes, step.OverflowBytes, step.CPUSeconds = spent.carried, spent.overflow, spent.cpuSeconds
 	step.BusiestCPUSeconds = after.busiest(before, time.Second)
 	if silence := before.at.Sub(quiet.at); silence >= time.Second {

@@ -1,9 +1,11 @@
 package lab
 
 import (
+	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -39,6 +41,22 @@ func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
 		}
 	}
 	return work, nil
+}
+
+// least returns the least time of the step that has just ended, and what binds it.
+func (r *runner) least(members []scenario.Site, startS float64) (Seconds, []least.Limit) {
+	step := floor.Step{StartS: startS, Members: members}
+	for _, before := range r.report.Steps {
+		step.BeganS = append(step.BeganS, before.StartS)
+	}
+	step.BeganS = append(step.BeganS, startS)
+	codecName := r.options.Codec
+	if r.options.Values == gradient.Random && codecName == codec.Lossless.String() {
+		codecName = codec.Raw.String()
+	}
+	step.Shrink, _ = least.Shrink(codecName, r.whole.Job.DType) // it fails only where there is no job
+	t := floor.Least(r.whole, step)
+	return Seconds(t.Seconds), t.Binding
 }
 
 // floorOf returns the floor that bounds what a run measures.

@@ -3,6 +3,8 @@ package floor
 import (
 	"slices"
 	"sort"
+
+	"github.com/braid-net/braid/internal/ops/least"
 )
 
 // A search for a ring is exact up to exactSites. Among more, it gives up after maxDeadEnds.
@@ -10,14 +12,16 @@ const exactSites, maxDeadEnds = 16, 1 << 14
 
 // widestRing returns the ring of direct links whose slowest link is the fastest, and
 // that link's capacity. Among very many sites it is the best that was found.
-func (g *graph) widestRing() (order []int, slowest float64) {
+func widestRing(n least.Network) (order []int, slowest float64) {
 	var widths []float64
-	for _, l := range g.links {
-		widths = append(widths, l.capacity)
+	for _, l := range n.Links {
+		if l.Rate > 0 {
+			widths = append(widths, l.Rate)
+		}
 	}
 	slices.Sort(widths)
 	sort.Search(len(widths), func(i int) bool {
-		ring := g.ringOf(widths[i])
+		ring := ringOf(n, widths[i])
 		if ring != nil {
 			order, slowest = ring, widths[i]
 		}
@@ -27,12 +31,12 @@ func (g *graph) widestRing() (order []int, slowest float64) {
 }
 
 // ringOf returns a ring from site 0 whose links are all at least so wide, or nil.
-func (g *graph) ringOf(width float64) []int {
-	next, ways := make([][]int, g.sites), make([]int, g.sites)
-	for _, l := range g.links {
-		if l.capacity >= width {
-			next[l.from] = append(next[l.from], l.to)
-			ways[l.to]++
+func ringOf(n least.Network, width float64) []int {
+	next, ways := make([][]int, len(n.Sites)), make([]int, len(n.Sites))
+	for _, l := range n.Links {
+		if l.Rate >= width {
+			next[l.From] = append(next[l.From], l.To)
+			ways[l.To]++
 		}
 	}
 	for _, sites := range next { // those that are hard to reach come first
@@ -46,10 +50,10 @@ func (g *graph) ringOf(width float64) []int {
 	var extend func(order []int, visited uint64) []int
 	extend = func(order []int, visited uint64) []int {
 		here := place{visited, order[len(order)-1]}
-		if len(order) == g.sites && slices.Contains(next[here.last], 0) {
+		if len(order) == len(n.Sites) && slices.Contains(next[here.last], 0) {
 			return order
 		}
-		if g.sites > exactSites && len(deadEnds) > maxDeadEnds {
+		if len(n.Sites) > exactSites && len(deadEnds) > maxDeadEnds {
 			return nil
 		}
 		for _, site := range next[here.last] {

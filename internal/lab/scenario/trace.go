@@ -67,6 +67,9 @@ func (t Trace) Mean(startS, spanS, periodS float64) float64 {
 	var sum float64
 	for at, end := startS, startS+spanS; at < end; {
 		mbps, until := t.At(at, periodS)
+		if at == startS && until >= end {
+			return mbps // exactly
+		}
 		sum += mbps * (min(until, end) - at)
 		at = until
 	}

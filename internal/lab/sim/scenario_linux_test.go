@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/rival"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -82,31 +83,31 @@ func (m measurement) String() string {
 
 // figures are what a measurement found.
 type figures struct {
-	sync, floor float64 // the means, in seconds
-	least       float64 // the bytes that an all-reduce needs
-	sent        mesh.Sent
-	tenants     []float64 // each one's share of its link, in steps
-	steps       []stepFigures
+	sync, least, floor float64 // the means, in seconds
+	needed             float64 // the bytes that an all-reduce needs
+	sent               mesh.Sent
+	tenants            []float64 // each one's share of its link, in steps
+	steps              []stepFigures
 }
 
 // stepFigures are one step's. Times are in seconds.
 type stepFigures struct {
-	Start, Sync, Commit, Floor float64
-	Held                       [3]float64 // when half of the hosts held their results, nine in ten, and the last
-	Resent                     uint64     // chunks, so far
-	Named                      []string   // the machines that are said to be sick
+	Start, Sync, Commit, Least, Floor float64
+	Held                              [3]float64 // when half of the hosts held their results, nine in ten, and the last
+	Resent                            uint64     // chunks, so far
+	Named                             []string   // the machines that are said to be sick
 }
 
 func (f stepFigures) String() string {
-	return fmt.Sprintf("at %.1f s, held at %.2f s, sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Held, f.Sync, f.Commit, f.Floor, f.Resent, f.Named)
+	return fmt.Sprintf("at %.1f s, held at %.2f s, sync %.2f s, commit %.2f s, least %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Held, f.Sync, f.Commit, f.Least, f.Floor, f.Resent, f.Named)
 }
 
-func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.least }
+func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.needed }
 
 func (f figures) String() string {
-	text := fmt.Sprintf("%.2f s, %.3f of the floor; bytes %.3f:", f.sync, f.sync/f.floor, f.bytes())
+	text := fmt.Sprintf("%.2f s, %.3f of the least, %.3f of the floor; bytes %.3f:", f.sync, f.sync/f.least, f.sync/f.floor, f.bytes())
 	for p, bytes := range f.sent {
-		text += fmt.Sprintf(" %v %.3f", mesh.Purpose(p), float64(bytes)/f.least)
+		text += fmt.Sprintf(" %v %.3f", mesh.Purpose(p), float64(bytes)/f.needed)
 	}
 	return text + fmt.Sprintf("; tenants %.2f", f.tenants)
 }
@@ -124,6 +125,9 @@ func (m measurement) run(t *testing.T) (got figures) {
 	if m.study != nil {
 		cfg = cluster(len(sc.Sites), *scaleRelays, *scaleHosts)
 		cfg.laneRate = *scaleLane * bytesPerMbit
+	}
+	for i := range sc.Sites {
+		sc.Sites[i].Relays, sc.Sites[i].Hosts = cfg.relays[i], cfg.hosts[i]
 	}
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
 	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
@@ -146,6 +150,9 @@ func (m measurement) run(t *testing.T) (got figures) {
 		without = append(without, mesh.Site(site))
 	}
 	job := s.joinBulk(without...)
+	shrink, err := least.Shrink(*scaleCodec, *scaleType)
+	s.expect(err == nil, "%v", err)
+	shrink *= *scenarioShare
 	job.backward = scenario.Seconds(sc.Job.BackwardS)
 	s.wait(2 * time.Second)
 	if len(tenants) > 0 {
@@ -157,6 +164,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 	}
 	traceZero = s.now
+	var beganS []float64
 	for step := range m.steps {
 		switch gap := scenario.Seconds(sc.Job.ComputeS); {
 		case step == 0:
@@ -168,7 +176,9 @@ func (m measurement) run(t *testing.T) (got figures) {
 			s.wait(min(gap, longestGap))
 		}
 		start := clock(s.now) + sc.Job.BackwardS
-		least := m.study.floor(m.full.Members(), start)
+		beganS = append(beganS, (s.now + job.backward).Seconds())
+		leastS := floor.Least(sc, floor.Step{StartS: start, BeganS: beganS, Members: sc.Members().Sites, Shrink: shrink}).Seconds
+		floorS := m.study.floor(m.full.Members(), start)
 		faults.schedule(step, job.backward)
 		for _, tenant := range tenants {
 			tenant.count(sc, -1, clock(s.now))
@@ -177,23 +187,24 @@ func (m measurement) run(t *testing.T) (got figures) {
 		if sc.Job.Bytes > 0 {
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
 		} else {
-			took, least = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
+			took, floorS = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
 			job.summed = s.now
 		}
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
 		}
 		got.sync += took.Seconds() / float64(m.steps)
-		got.floor += least / float64(m.steps)
-		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), least, quantiles(job.held), s.stats().Resent, s.named()})
+		got.least += leastS / float64(m.steps)
+		got.floor += floorS / float64(m.steps)
+		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), leastS, floorS, quantiles(job.held), s.stats().Resent, s.named()})
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
 	}
-	got.least = float64(2 * int64((len(job.members)-1)*m.steps) * sc.Job.Bytes)
+	got.needed = float64(2 * int64((len(job.members)-1)*m.steps) * sc.Job.Bytes)
 	if sc.Job.Bytes == 0 {
 		for _, spec := range sc.Streams {
-			got.least += float64(spec.Bytes * int64(m.steps))
+			got.needed += float64(spec.Bytes * int64(m.steps))
 		}
 	}
 	for _, p := range s.live(relayRole) {

@@ -109,7 +109,7 @@ func runStudy(t *testing.T, before findings) findings {
 				f := measurement{full: sc, scale: *scenarioScale, steps: *scaleSteps, startS: start, study: s}.run(t)
 				got.Worlds[i] = worldFindings{Steps: f.steps, Tenants: f.tenants}
 				for _, bytes := range f.sent {
-					got.Worlds[i].Bytes = append(got.Worlds[i].Bytes, float64(bytes)/f.least)
+					got.Worlds[i].Bytes = append(got.Worlds[i].Bytes, float64(bytes)/f.needed)
 				}
 			})
 		}
@@ -130,12 +130,13 @@ func (f findings) steps() (all []stepFigures) {
 func (f findings) print() {
 	fmt.Println(f.Setup)
 	var syncs [][]float64
-	var floors, commits, tenants []float64
+	var leasts, floors, commits, tenants []float64
 	var held [3]float64
 	for i, w := range f.Worlds {
 		syncs, tenants = append(syncs, nil), append(tenants, w.Tenants...)
 		for _, step := range w.Steps {
 			syncs[i], floors, commits = append(syncs[i], step.Sync), append(floors, step.Floor), append(commits, step.Commit)
+			leasts = append(leasts, step.Least)
 			for k, at := range step.Held {
 				held[k] += at / float64(len(f.Worlds)*len(w.Steps))
 			}
@@ -143,7 +144,7 @@ func (f findings) print() {
 		fmt.Printf("from %5.1f s: %.2f\n", w.Steps[0].Start, syncs[i])
 	}
 	all := slices.Concat(syncs...)
-	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.2f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(floors))
+	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.2f, least %.3f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(leasts), meanOf(floors))
 	fmt.Printf("results are held by half of the hosts at %.2f s, by nine in ten at %.2f, and by the last at %.2f\n", held[0], held[1], held[2])
 	purposes, total := "", 0.0
 	for p := range f.Worlds[0].Bytes {

@@ -1,4 +1,4 @@
-package floor
+package least
 
 import (
 	"math"
@@ -9,35 +9,40 @@ import (
 // saves pivots. It is far too small to move an optimum.
 const hopCost = 1e-9
 
-// arc is a link with a price, perhaps reversed or between merged sites.
+// arc is a path between two sites with its price, perhaps reversed or between merged sites.
 type arc struct {
 	from, to int
 	cost     float64
 }
 
-func (g *graph) arcs(price []float64) []arc {
-	arcs := make([]arc, len(g.links))
-	for i, l := range g.links {
-		arcs[i] = arc{l.from, l.to, price[i] + hopCost*g.links[0].capacity/l.capacity}
+func priceOf(limits []int, price []float64) (sum float64) {
+	for _, i := range limits {
+		sum += price[i]
 	}
-	return arcs
+	return sum
+}
+
+func (g *graph) cheapestPaths(price []float64) *paths {
+	return g.paths(func(l link) float64 { return priceOf(l.limits, price) + hopCost*g.links[0].Rate/l.Rate })
 }
 
 // cheapestTrees returns the load of the cheapest pair of a reduce tree and a
-// broadcast tree with the same root.
-func (g *graph) cheapestTrees(price []float64) []float64 {
-	forward, backward := g.arcs(price), g.arcs(price)
-	for i, a := range forward {
-		backward[i].from, backward[i].to = a.to, a.from
+// broadcast tree with the same root, among sites that all reach each other.
+func (g *graph) cheapestTrees(price []float64, members []int) []float64 {
+	p := g.cheapestPaths(price)
+	var forward, backward []arc
+	for a, from := range members {
+		for b, to := range members {
+			if a != b {
+				cost := priceOf(g.sites[from].starts, price) + p.cost[from][to] + priceOf(g.sites[to].ends, price)
+				forward, backward = append(forward, arc{a, b, cost}), append(backward, arc{b, a, cost})
+			}
+		}
 	}
 	var best []int
 	bestCost := math.Inf(1)
-	for root := range g.sites {
-		spread, reduce := arborescence(g.sites, root, forward), arborescence(g.sites, root, backward)
-		if spread == nil || reduce == nil {
-			return nil
-		}
-		both := append(spread, reduce...)
+	for root := range members {
+		both := append(arborescence(len(members), root, forward), arborescence(len(members), root, backward)...)
 		var cost float64
 		for _, i := range both {
 			cost += forward[i].cost
@@ -46,9 +51,9 @@ func (g *graph) cheapestTrees(price []float64) []float64 {
 			best, bestCost = both, cost
 		}
 	}
-	load := make([]float64, len(g.links))
+	load := make([]float64, len(price))
 	for _, i := range best {
-		load[i]++
+		p.carry(load, members[forward[i].from], members[forward[i].to], 1)
 	}
 	return load
 }
@@ -111,36 +116,4 @@ func mergeCycles(root int, into []int, arcs []arc) (merged []int, count int) {
 		}
 	}
 	return merged, count
-}
-
-// demand is the bytes that one site must get to another for each byte of work.
-type demand struct {
-	from, to int
-	bytes    float64
-}
-
-// cheapestRoutes returns the load of sending every demand by its cheapest path.
-func (g *graph) cheapestRoutes(price []float64, demands []demand) []float64 {
-	arcs := g.arcs(price)
-	load := make([]float64, len(arcs))
-	into := make([]int, g.sites)
-	for _, d := range demands {
-		cost := slices.Repeat([]float64{math.Inf(1)}, g.sites)
-		cost[d.from] = 0
-		for improved := true; improved; {
-			improved = false
-			for i, a := range arcs {
-				if via := cost[a.from] + a.cost; via < cost[a.to] {
-					cost[a.to], into[a.to], improved = via, i, true
-				}
-			}
-		}
-		if math.IsInf(cost[d.to], 1) {
-			return nil
-		}
-		for site := d.to; site != d.from; site = arcs[into[site]].from {
-			load[into[site]] += d.bytes
-		}
-	}
-	return load
 }

@@ -1,6 +1,7 @@
-package floor
+package least
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -8,22 +9,22 @@ import (
 // maxPivots only guards against cycling: twelve sites take a few thousand.
 const maxPivots = 200_000
 
-// pack returns the highest total rate of any mix of schedules that fits the
-// limits. Given a price for each link, cheapest returns the load that the
-// cheapest schedule puts on each link for a byte of work, or nil if none exists.
+// pack returns the least time for some bytes of work, by any mix of schedules that fits the
+// limits. Given a price for each limit, cheapest returns the load that the
+// cheapest schedule puts on each for a byte of work.
 //
 // There are too many schedules to list, so this is the revised simplex method
 // with column generation: the limits' dual values are the prices, and a schedule
 // that costs under 1 improves the mix. The cheapest cost also bounds the optimum
 // by duality, which is what ends the search.
-func (g *graph) pack(cheapest func(price []float64) []float64) float64 {
-	if len(g.links) == 0 {
-		return 0
+func (g *graph) pack(bytes float64, cheapest func(price []float64) []float64) Time {
+	var unit float64 // of rate, to keep the numbers near 1
+	for _, l := range g.links {
+		unit = max(unit, l.Rate)
 	}
-	unit := slices.Max(g.limits) // of rate, to keep the numbers near 1
 	b := newBasis(len(g.limits))
-	price, column := make([]float64, len(g.links)), make([]float64, len(g.limits))
-	bound := math.Inf(1)
+	price, column := make([]float64, len(g.limits)), make([]float64, len(g.limits))
+	bound, proof := math.Inf(1), make([]float64, len(g.limits))
 	for range maxPivots {
 		clear(column)
 		if lowest := slices.Min(b.dual); lowest < -1e-9 {
@@ -31,32 +32,52 @@ func (g *graph) pack(cheapest func(price []float64) []float64) float64 {
 			b.enter(column, 0)
 			continue
 		}
-		for i, l := range g.links {
-			price[i] = 0
-			for _, limit := range l.limits {
-				price[i] += max(0, b.dual[limit]) * unit / g.limits[limit]
-			}
-		}
-		load := cheapest(price)
-		if load == nil {
-			return 0
+		for i, l := range g.limits {
+			price[i] = max(0, b.dual[i]) * unit / l.rate
 		}
 		var cost float64
-		for i, l := range g.links {
-			cost += load[i] * price[i]
-			for _, limit := range l.limits {
-				column[limit] += load[i] * unit / g.limits[limit]
-			}
+		for i, load := range cheapest(price) {
+			cost += load * price[i]
+			column[i] = load * unit / g.limits[i].rate
 		}
-		if cost > 0 {
-			bound = min(bound, b.total/cost)
+		if cost > 0 && b.total/cost < bound {
+			bound = b.total / cost
+			copy(proof, b.dual)
 		}
 		if b.total >= bound*(1-precision) {
 			break
 		}
 		b.enter(column, 1)
 	}
-	return b.total * unit
+	return Time{Seconds: bytes / (b.total * unit), Binding: g.binding(proof)}
+}
+
+// binding turns the limits' dual values into shares.
+func (g *graph) binding(dual []float64) []Limit {
+	var total float64
+	for _, value := range dual {
+		total += max(value, 0)
+	}
+	var all []Limit
+	for i, l := range g.limits {
+		if dual[i] > precision*total {
+			all = append(all, Limit{l.kind, l.name, dual[i] / total})
+		}
+	}
+	return Merge(all)
+}
+
+// Merge adds up the shares of each limit, and puts the largest first.
+func Merge(limits []Limit) (merged []Limit) {
+	for _, l := range limits {
+		if i := slices.IndexFunc(merged, func(m Limit) bool { return m.Name == l.Name }); i >= 0 {
+			merged[i].Share += l.Share
+		} else {
+			merged = append(merged, l)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b Limit) int { return cmp.Compare(math.Round(b.Share/precision), math.Round(a.Share/precision)) })
+	return merged
 }
 
 // basis is the simplex method's state for limits that are all scaled to 1.

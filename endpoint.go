@@ -153,7 +153,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 		e.closeStepLog()
 		return nil, err
 	}
-	e.workers = workers.Start(e.driver, e.core.Collectives)
+	e.workers = workers.Start(e.driver, e.core.Collectives.Host)
 	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
 	closed, end := context.WithCancelCause(context.Background())
 	e.closed, e.stop = closed, func() { end(nil) }

@@ -7,9 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -92,16 +90,15 @@ func (s *Step) copyResults() {
 	}
 	s.copies = map[uint32]*transfer.Copy{}
 	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
-		ops := s.groups[group].ops
+		ops := s.groups[group]
 		c := transfer.NewCopy(resultSegments(s, ops))
 		s.copies[group] = c
-		for first := 0; first < c.Pieces(); first += reviewBatch {
-			s.reviewing++
-			ops[0].newTask(func(*Task, *codec.Worker) {
-				for i := first; i < min(first+reviewBatch, c.Pieces()); i++ {
+		for first := 0; first < c.Pieces(); first += reduce.ReviewBatch {
+			ops[0].run.Read(func() {
+				for i := first; i < min(first+reduce.ReviewBatch, c.Pieces()); i++ {
 					c.Fill(i)
 				}
-			}, (*Task).reviewed).queue()
+			})
 		}
 	}
 }
@@ -166,9 +163,7 @@ func stepHead(s *Step) []byte {
 func resultSegments(s *Step, ops []*Op) [][]byte {
 	segments := [][]byte{stepHead(s)}
 	for _, o := range ops {
-		segments = append(segments, wire.AppendU64s(nil, o.asked.hash(), uint64(len(o.dst))), o.dst)
+		segments = append(segments, wire.AppendU64s(nil, o.asked.Hash(), uint64(len(o.dst))), o.dst)
 	}
 	return segments
 }
-
-func (s Spec) hash() uint64 { return xxh3.Hash(s.append(nil)) }

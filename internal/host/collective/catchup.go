@@ -150,7 +150,7 @@ func (c *catchUp) peers(group uint32) (peers []mesh.Host) {
 		sites = append(sites, seat.Hosts)
 	}
 	for _, hosts := range sites {
-		h := hosts[int(group)%len(hosts)]
+		h := mesh.HostOf(hosts, group)
 		if h.Site != engine.transport.Self().Site && engine.knows(h) {
 			peers = append(peers, h)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -54,12 +55,12 @@ func (j *Job) NoteFarDebts(now time.Time) {
 func (j *Job) owe(now time.Time, hosts []mesh.Host, word []byte, far bool) {
 	e := j.engine
 	view, _ := j.ledger.View()
-	m := message{kind: kindHeard, job: j.id, opName: opName{view: view, step: j.ledger.Next()}, body: word}
+	m := reduce.Message{Kind: reduce.KindHeard, Job: j.id, Name: reduce.Name{View: view, Step: j.ledger.Next()}, Body: word}
 	for _, h := range hosts {
 		if e.knows(h) {
 			d := &debt{job: j, far: far}
 			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d,
-				Head: m.appendHead(nil, e.transport.Protocol(h)), Body: m.body}
+				Head: m.AppendHead(nil, e.transport.Protocol(h)), Body: m.Body}
 			e.debts = append(e.debts, d)
 			e.transport.Send(now, &d.message)
 		}
@@ -92,11 +93,11 @@ type lastWord struct {
 // mostTries ends the aborts for a last word that other reasons keep being preferred to.
 const mostTries = 4
 
-func (j *Job) hearLastWord(now time.Time, from mesh.Host, m message) {
+func (j *Job) hearLastWord(now time.Time, from mesh.Host, m reduce.Message) {
 	view, ok := j.ledger.View()
-	if len(m.body) > 0 && commit.Cause(m.body[0]).OfCallers() && j.elastic == nil && j.has(from) && ok && view == m.view && j.word == nil && m.step <= j.ledger.Next()+1 {
-		detail := strings.ToValidUTF8(string(m.body[1:min(len(m.body), 1+commit.MaxDetail)]), "")
-		j.word = &lastWord{view: view, step: m.step, fault: commit.Fault{Site: from.Site, Cause: commit.Cause(m.body[0]), Detail: detail}}
+	if len(m.Body) > 0 && commit.Cause(m.Body[0]).OfCallers() && j.elastic == nil && j.has(from) && ok && view == m.View && j.word == nil && m.Step <= j.ledger.Next()+1 {
+		detail := strings.ToValidUTF8(string(m.Body[1:min(len(m.Body), 1+commit.MaxDetail)]), "")
+		j.word = &lastWord{view: view, step: m.Step, fault: commit.Fault{Site: from.Site, Cause: commit.Cause(m.Body[0]), Detail: detail}}
 		j.settle(now)
 	}
 }
@@ -131,14 +132,14 @@ func (e *Engine) keepClosed(j *Job) {
 	e.closed = append(owing, e.closed[split:]...)
 }
 
-// lacksOutcome reports whether this host is still waiting for a step that the sender of a kindHeard has seen decided,
+// lacksOutcome reports whether this host is still waiting for a step that the sender of a KindHeard has seen decided,
 // or for the reason that a will has left out.
-func (j *Job) lacksOutcome(m message) bool {
+func (j *Job) lacksOutcome(m reduce.Message) bool {
 	if j.step != nil && j.ledger.AwaitsReason(j.step.number) {
 		return true
 	}
 	view, ok := j.ledger.View()
-	return j.ledger.Err() == nil && j.ledger.Next() < m.step && (j.step != nil || (ok && view == m.view))
+	return j.ledger.Err() == nil && j.ledger.Next() < m.Step && (j.step != nil || (ok && view == m.View))
 }
 
 // Owed returns the hosts that may still need this endpoint to tell them an outcome. One may be listed twice.

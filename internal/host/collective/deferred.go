@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -40,7 +41,7 @@ type asking struct {
 
 type jobOp struct {
 	job *Job
-	opName
+	reduce.Name
 }
 
 // deferral is those of one operation.
@@ -55,9 +56,9 @@ type deferredMessage struct {
 }
 
 // putOff leaves an early message with its sender.
-func (e *Engine) putOff(j *Job, from mesh.Host, m message) transport.Verdict {
-	all, op := &e.deferred, jobOp{j, m.opName}
-	ticket, ok := e.transport.Defer(from, m.frame)
+func (e *Engine) putOff(j *Job, from mesh.Host, m reduce.Message) transport.Verdict {
+	all, op := &e.deferred, jobOp{j, m.Name}
+	ticket, ok := e.transport.Defer(from, m.Frame)
 	if !ok || all.count >= maxDeferred {
 		return transport.Refused
 	}
@@ -68,7 +69,7 @@ func (e *Engine) putOff(j *Job, from mesh.Host, m message) transport.Verdict {
 		all.byOp[op] = all.byAge.PushBack(&deferral{jobOp: op})
 	}
 	d := all.byOp[op].Value.(*deferral)
-	d.messages = append(d.messages, deferredMessage{ticket, cap(m.frame.B)})
+	d.messages = append(d.messages, deferredMessage{ticket, cap(m.Frame.B)})
 	all.count++
 	return transport.Deferred
 }
@@ -106,7 +107,7 @@ func (e *Engine) wantOne(now time.Time, place *list.Element) (memory int) {
 // want notes a ticket for the next tick, when it goes with the others of its step.
 func (e *Engine) want(now time.Time, op jobOp, ticket transport.Ticket) {
 	all := &e.deferred
-	op.group, op.index = 0, 0
+	op.Group, op.Index = 0, 0
 	i := slices.IndexFunc(all.asking, func(a *asking) bool { return a.step == op })
 	if i < 0 {
 		i, all.asking = len(all.asking), append(all.asking, &asking{step: op})
@@ -138,7 +139,7 @@ func (e *Engine) reviewDeferred(now time.Time) {
 	for place := e.deferred.byAge.Front(); place != nil; {
 		op := place.Value.(*deferral).jobOp
 		place = place.Next()
-		if s := op.job.step; op.over() || (s != nil && s.number == op.step && (s.detached || s.sealed || s.op(op.opName) != nil)) {
+		if s := op.job.step; op.over() || (s != nil && s.number == op.Step && (s.detached || s.sealed || s.op(op.Name) != nil)) {
 			e.wantOp(now, op)
 		}
 	}
@@ -148,5 +149,5 @@ func (e *Engine) reviewDeferred(now time.Time) {
 func (op jobOp) over() bool {
 	j := op.job
 	view, _ := j.ledger.View()
-	return j.engine.job(j.id) != j || j.ledger.Err() != nil || op.view != view || op.step < j.ledger.Next()
+	return j.engine.job(j.id) != j || j.ledger.Err() != nil || op.View != view || op.Step < j.ledger.Next()
 }

@@ -227,7 +227,8 @@ func (e *Elastic) reseat(now time.Time) {
 	again := s.suspend()
 	e.takeSeats(now)
 	if !e.seen.member {
-		return // the job has failed
+		s.Detach() // the job has failed
+		return
 	}
 	s.resume(now, e.seen.view, again)
 }

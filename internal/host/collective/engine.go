@@ -1,22 +1,9 @@
 // Package collective runs all-reduce and its relatives among one host of each
 // site, in steps that commit or abort everywhere.
 //
-// An operation is cut into slices (spec.go). Each slice is summed up a tree to
-// its root, and the root's bits are spread down another (slice.go). A ring is
-// the case where both trees are chains. A group's first member, its leader,
-// gives each slice its trees, a little ahead of need (assign.go, and package schedule), so
-// members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
-//
-// Package codec does the adding, encoding and checking of a slice's bytes. Here it is
-// only decided how (coding.go, overload.go, feedback.go), and results are hashed once
-// more before the vote (review.go). All such work is left to tasks, which may run in
-// parallel (task.go).
-//
-// A contribution is named by view, step, group, operation, slice and sender,
-// and has one slot (outgoing.go sends it, and inbound.go finds its operation).
-// A slice is summed once, when its slots are full; so a duplicate has nowhere to
-// go. When a host holds all its results it votes, and package commit decides the
-// step (job.go, step.go).
+// A step makes an attempt at its operations, which package reduce runs (step.go, op.go). Messages find
+// theirs through inbound.go, or wait until it has begun (deferred.go). When a host holds all its
+// results it votes, and package commit decides the step (job.go). A job that has closed still tells its outcomes (debt.go).
 //
 // An elastic job's members change (elastic.go), and its open step is then run again
 // (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
@@ -31,8 +18,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -51,11 +38,7 @@ const maxClosed = 16
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
-	// Clock, if set, times the work on slices, so that a host that is short of CPU can send them raw.
-	// Tasks call it, so with workers it must be safe for concurrent use.
-	Clock func() time.Time
-	// Processors returns how many tasks can run at once.
-	Processors func() int
+	*reduce.Host
 
 	transport    *transport.Transport
 	names        mesh.Numbering // for errors
@@ -65,20 +48,16 @@ type Engine struct {
 	closed       []*Job // the latest last
 	debts        []*debt
 	joins        uint64
-	lastAge      int64
-	epoch        time.Time
 	early        int
 	earlyLimit   int
 	deferred     deferrals
 	leastResults int
-	tasks        tasks
-	worker       *codec.Worker // for RunTasks
-	load         load
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults, Processors: func() int { return 1 }}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults}
+	e.Host = reduce.NewHost(t, t.Access, &e.names)
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
@@ -135,22 +114,22 @@ func (e *Engine) Jobs() []*Job { return e.jobs }
 
 // Deliver implements transport.Handler.
 func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
-	m, err := decodeMessage(payload)
+	m, err := reduce.Decode(payload)
 	if err != nil {
 		return transport.Invalid
 	}
-	j := e.job(m.job)
+	j := e.job(m.Job)
 	if j == nil {
 		return transport.Repeated // no step can open without this host, so the job has been closed
 	}
-	if m.kind == kindHeard {
+	if m.Kind == reduce.KindHeard {
 		if j.lacksOutcome(m) {
 			return transport.Refused
 		}
 		j.hearLastWord(now, from, m)
 		return transport.Used
 	}
-	m.frame = f
+	m.Frame = f
 	defer j.settle(now)
 	return j.deliver(now, from, m)
 }
@@ -232,9 +211,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 	for _, j := range e.jobs {
 		work := mesh.JobWork{Sites: j.set}
 		if s := j.step; s != nil && !s.detached {
-			w.Add(s.unsent)
-			w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.stall.chunks})
-			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.missing))
+			work.Unassigned, work.Outstanding = s.attempt.AddWork(w)
 		}
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {
 			w.AddJob(work)
@@ -250,12 +227,3 @@ func (e *Engine) LimitResults(bytes int) { e.leastResults = bytes }
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }
-
-// age orders the slices of all the engine's jobs by one clock. By each step's own, one that had long been open would yield to every newer one.
-func (e *Engine) age(now time.Time) int64 {
-	if e.epoch.IsZero() {
-		e.epoch = now
-	}
-	e.lastAge = max(int64(now.Sub(e.epoch)), e.lastAge+1) // or an early slice's sum would queue behind the whole window that came with it
-	return e.lastAge
-}

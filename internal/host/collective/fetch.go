@@ -3,6 +3,7 @@ package collective
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -52,8 +53,8 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 	case name.Kind != blobResult || j.last == nil || j.last.number != name.Number || !j.has(asker):
 		return nil, false
 	}
-	o := j.last.op(opName{group: name.Group, index: name.Index})
-	if o == nil || !o.spec.Shared() {
+	o := j.last.op(reduce.Name{Group: name.Group, Index: name.Index})
+	if o == nil || !o.asked.Shared() {
 		return nil, false
 	}
 	if o.blob == nil {

@@ -180,7 +180,7 @@ func (e *Elastic) askFounders(now time.Time, group uint32) {
 	}
 	unasked := e.unmatched(g) &^ g.asked
 	for _, seat := range e.Seats() {
-		site, peer := seat.Site(), seat.Hosts[int(group)%len(seat.Hosts)]
+		site, peer := seat.Site(), mesh.HostOf(seat.Hosts, group)
 		if !unasked.Has(site) {
 			continue
 		}

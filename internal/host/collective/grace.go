@@ -33,7 +33,8 @@ func (e *Elastic) lapse(now time.Time) {
 	e.late = lateness{behind: true, aborted: l.Step}
 	e.catchUp = &catchUp{elastic: e, groups: slices.Clone(j.groups), loaded: true, own: true, commits: e.applied, asked: e.applied, ahead: 1}
 	if s != nil {
-		s.restore(now, 0, s.suspend())
+		s.suspend()
+		s.renew(now, 0)
 		s.replay, s.unserved = replay{}, true
 	}
 }

@@ -1,38 +1,34 @@
 package collective
 
 import (
-	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // deliver passes a message to its operation, or keeps it until that has begun.
-func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdict {
+func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport.Verdict {
 	j.now = now
-	if j.elastic != nil && (!j.elastic.usable || m.view != j.elastic.seen.view) {
+	if j.elastic != nil && (!j.elastic.usable || m.View != j.elastic.seen.view) {
 		return transport.Refused // one of the two ends has yet to hear who the members are
 	}
-	m.from = slices.Index(j.sites, from.Site)
-	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
+	if !j.reduction.Admit(now, from, &m) {
 		return transport.Invalid
-	}
-	if m.overloaded {
-		j.spareUntil(now.Add(rawHold))
 	}
 	view, ok := j.ledger.View()
 	next, s := j.ledger.Next(), j.step
 	switch {
-	case m.step < next && j.joined:
+	case m.Step < next && j.joined:
 		return transport.Repeated
-	case !ok || m.view != view || m.step > next+1:
+	case !ok || m.View != view || m.Step > next+1:
 		return transport.Refused
-	case s != nil && s.number == m.step && s.detached:
+	case s != nil && s.number == m.Step && s.detached:
 		return transport.Repeated
-	case s != nil && s.number == m.step && s.op(m.opName) != nil:
-		return s.op(m.opName).deliver(now, m)
-	case s != nil && s.number == m.step && s.sealed:
+	case s != nil && s.number == m.Step && s.attempt.Op(m.Name) != nil:
+		return s.attempt.Op(m.Name).Deliver(now, m)
+	case s != nil && s.number == m.Step && s.sealed:
 		s.lacks(now, m)
 		return transport.Used
 	case j.engine.early >= j.engine.earlyLimit:
@@ -42,18 +38,18 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 	return transport.Kept
 }
 
-func (j *Job) keepEarly(m message) {
-	j.early[m.opName] = append(j.early[m.opName], m)
-	j.engine.early += cap(m.frame.B)
+func (j *Job) keepEarly(m reduce.Message) {
+	j.early[m.Name] = append(j.early[m.Name], m)
+	j.engine.early += cap(m.Frame.B)
 }
 
 // takeEarly returns the messages that came before their operation, and asks for those that were deferred. The caller owns their frames.
-func (j *Job) takeEarly(name opName) []message {
+func (j *Job) takeEarly(name reduce.Name) []reduce.Message {
 	held := j.early[name]
 	delete(j.early, name)
 	freed := 0
 	for _, m := range held {
-		freed += cap(m.frame.B)
+		freed += cap(m.Frame.B)
 	}
 	j.engine.early -= freed
 	j.engine.wantOp(j.now, jobOp{j, name})
@@ -61,11 +57,11 @@ func (j *Job) takeEarly(name opName) []message {
 	return held
 }
 
-func (j *Job) dropEarly(drop func(opName) bool) {
+func (j *Job) dropEarly(drop func(reduce.Name) bool) {
 	for name := range j.early {
 		if drop(name) {
 			for _, m := range j.takeEarly(name) {
-				m.frame.Release()
+				m.Frame.Release()
 			}
 		}
 	}

@@ -12,20 +12,10 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/naming"
-	"github.com/braid-net/braid/internal/host/schedule"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
-)
-
-// Schedule says how a job's slices get their trees.
-type Schedule uint8
-
-// Auto uses stars for little work and the controller's trees for more.
-const (
-	Auto Schedule = iota
-	Ring
-	Trees
 )
 
 // JobConfig must be the same at every host of a job.
@@ -39,7 +29,7 @@ type JobConfig struct {
 	Codec         codec.Codec
 	ErrorFeedback bool
 	Patience      time.Duration
-	SliceSize     int           // a multiple of 64, at most DefaultSliceSize; 0 for that
+	SliceSize     int           // a multiple of 64, at most reduce.DefaultSliceSize; 0 for that
 	Groups        int           // if not zero, how many the job has
 	Layout        string        // only compared
 	ExcludeLate   bool          // of an elastic job: see commit.ElasticConfig
@@ -56,44 +46,33 @@ type Job struct {
 	// fetch ends or the job has failed. It must not call back.
 	Notify func()
 
-	engine  *Engine
-	cfg     JobConfig
-	id      uint64
-	sites   []mesh.Site // by rank
-	set     mesh.SiteSet
-	rank    int
-	weights weights
-	ledger  protocol
-	reading *commit.Reading
-	elastic *Elastic    // nil unless the members can change
-	local   []mesh.Host // this site's, as listed
-	groups  []uint32    // that have been prepared
-	now     time.Time   // for the ledger's sends
+	engine    *Engine
+	reduction *reduce.Job
+	placement mesh.Placement
+	cfg       JobConfig
+	id        uint64
+	sites     []mesh.Site // by rank
+	set       mesh.SiteSet
+	rank      int
+	ledger    protocol
+	reading   *commit.Reading
+	elastic   *Elastic    // nil unless the members can change
+	local     []mesh.Host // this site's, as listed
+	groups    []uint32    // that have been prepared
+	now       time.Time   // for the ledger's sends
 
 	joined bool
 	next   uint64 // the step that Begin hands out
 	step   *Step  // begun and not decided
 	last   *Step  // the last that committed
 
-	lastLooks lease // see Step.LastLook
-	early     map[opName][]message
+	lastLooks reduce.Lease // see Step.LastLook
+	early     map[reduce.Name][]reduce.Message
 	watched   []mesh.Host
-	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
 
-	scheduler *schedule.Scheduler
-	turn      int // the root of the next slice of a ring
-	seen      progress
-
-	openings   map[uint32]opening // by group
-	largeUntil uint64             // the steps before this offer openings for a large one
-	mostGroups int                // that this host has had
-
-	shrinkage        shrinkage
-	rawUntil         time.Time // see overload.go
-	overloadReported time.Time
-	residuals        map[residualName]*residual
+	seen progress
 
 	archives archiveSearch
 	unread   naming.Unread
@@ -138,9 +117,9 @@ type progress struct {
 // Join enters a job. It is usable once Joined.
 func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	if cfg.SliceSize == 0 {
-		cfg.SliceSize = DefaultSliceSize
+		cfg.SliceSize = reduce.DefaultSliceSize
 	}
-	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
+	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[reduce.Name][]reduce.Message)}
 	if e.transport.Replaced() {
 		return nil, commit.ErrReplaced
 	}
@@ -148,9 +127,10 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		return nil, ErrJoined
 	}
 	self := e.transport.Self()
+	j.reduction = e.NewJob(j.id, reduce.Config{Schedule: cfg.Schedule, Reproducible: cfg.Reproducible, Codec: cfg.Codec,
+		ErrorFeedback: cfg.ErrorFeedback, SliceSize: cfg.SliceSize, Groups: cfg.Groups})
 	j.setMembers(cfg.Hosts, cfg.Weights)
-	j.local = j.dealtTo(j.rank)
-	j.residuals, j.openings = make(map[residualName]*residual), make(map[uint32]opening)
+	j.local = j.placement.Dealt[j.rank]
 	e.joins++
 	j.reading = new(commit.Reading)
 	for _, old := range e.closed {
@@ -219,7 +199,7 @@ func (j *Job) settings() uint64 {
 	cfg := j.cfg
 	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize, cfg.Groups) + cfg.Layout
 	if cfg.MinSites == 0 {
-		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
+		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.reduction.Weights())
 	}
 	patience := commit.DefaultPatience
 	if cfg.MinSites > 0 {
@@ -237,41 +217,26 @@ func (j *Job) settings() uint64 {
 
 // setMembers ranks the sites that take part, this one among them.
 func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
-	j.cfg.Hosts, j.sites = hosts, nil
-	for _, site := range hosts {
-		j.sites = append(j.sites, site[0].Site)
-	}
+	j.cfg.Hosts, j.placement = hosts, mesh.NewPlacement(hosts, j.cfg.Members)
+	j.sites = j.placement.Sites()
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.engine.transport.Self().Site)
-	j.weights = newWeights(weights, len(j.sites))
-	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
-	clear(j.residuals)
-	j.scheduler = schedule.New(j.engine.transport.Access, j.sites)
+	j.reduction.SetMembers(j.placement, weights)
 }
 
 // takesPart reports whether this host is one of the job's members.
 func (j *Job) takesPart() bool { return j.elastic == nil || j.elastic.usable }
 
 // LocalMember returns the host of this site in a group.
-func (j *Job) LocalMember(group uint32) mesh.Host { return j.local[int(group)%len(j.local)] }
+func (j *Job) LocalMember(group uint32) mesh.Host { return mesh.HostOf(j.local, group) }
 
 // Member returns the host of a rank in a group.
-func (j *Job) Member(group uint32, rank int) mesh.Host {
-	hosts := j.dealtTo(rank)
-	return hosts[int(group)%len(hosts)]
-}
-
-// dealtTo returns the hosts that a site's groups go to in turn.
-func (j *Job) dealtTo(rank int) []mesh.Host {
-	if hosts := j.cfg.Members[j.sites[rank]]; len(hosts) > 0 {
-		return hosts
-	}
-	return j.cfg.Hosts[rank]
-}
+func (j *Job) Member(group uint32, rank int) mesh.Host { return j.placement.Host(group, rank) }
 
 // Prepare opens sessions with a group's members.
 func (j *Job) Prepare(now time.Time, group uint32) {
 	if !slices.Contains(j.groups, group) {
 		j.groups = append(j.groups, group)
+		j.reduction.ExpectGroups(len(j.groups))
 	}
 	for rank := range j.sites {
 		if h := j.Member(group, rank); rank != j.rank && !slices.Contains(j.watched, h) {
@@ -379,14 +344,14 @@ func (j *Job) Close() {
 	if j.step != nil {
 		j.step.Detach()
 	}
-	j.lastLooks.end()
+	j.lastLooks.End()
 	j.last = nil
-	clear(j.residuals)
+	j.reduction.DropResiduals()
 	if j.elastic != nil {
 		j.elastic.dropReserve()
 		j.elastic.archive, j.elastic.catchUp, j.elastic.states, j.elastic.arrears = nil, nil, nil, arrears{}
 	}
-	j.dropEarly(func(opName) bool { return true })
+	j.dropEarly(func(reduce.Name) bool { return true })
 	e.transfers.Forget(j.id)
 	for _, h := range j.watched {
 		e.transport.Unwatch(h)
@@ -416,7 +381,7 @@ func (j *Job) tick(now time.Time) {
 // settle acts on whatever the last input has changed.
 func (j *Job) settle(now time.Time) {
 	j.now = now
-	j.planned = j.planned || j.engine.transport.Access.Plan.Live(now)
+	j.reduction.NotePlan(now)
 	j.followMembers(now) // first, or the step could vote among new members on what the old ones summed
 	if j.step != nil {
 		j.step.advance(now)
@@ -434,7 +399,7 @@ func (j *Job) settle(now time.Time) {
 	if ok && !j.joined {
 		j.joined, j.next = true, j.ledger.FirstStep()
 	}
-	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
+	j.dropEarly(func(name reduce.Name) bool { return name.Step < latest.next || name.View != view })
 	j.Notify()
 }
 

@@ -80,14 +80,14 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 	if s.unserved {
 		return
 	}
-	r := wire.NewReader(s.replay[o.name.group])
+	r := wire.NewReader(s.replay[o.group])
 	asked, size, rest := r.U64(), r.U64(), r.Rest()
-	if r.Err() != nil || asked != o.asked.hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
+	if r.Err() != nil || asked != o.asked.Hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
 		s.failReplay(now)
 		return
 	}
 	o.pieces = transfer.PiecesOf(rest[:len(o.dst)])
-	s.replay[o.name.group] = rest[copy(o.dst, rest):]
+	s.replay[o.group] = rest[copy(o.dst, rest):]
 	o.complete = true
 	o.end()
 }

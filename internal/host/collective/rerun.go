@@ -40,19 +40,18 @@ func (s *Step) Watched() bool {
 // announces reports whether the operation's end is to be told before the step's.
 func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 
-// suspend stops the step's work, and returns its operations as they were submitted.
-// It returns nil if they cannot be run again: the caller has its buffers back, or has
-// seen a result, from which it may have made another input or changed its state.
-func (s *Step) suspend() (again []Op) {
-	if s.rerunnable() {
-		again = make([]Op, len(s.ops))
-		for i, o := range s.ops {
-			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, shift: o.shift, input: o.input, done: o.done, observed: o.observed}
-			o.done = nil
-		}
+// suspend stops the step's attempt, and reports whether there can be another. There cannot if the caller has
+// its buffers back, or has seen a result, from which it may have made another input or changed its state.
+func (s *Step) suspend() (again bool) {
+	if !s.rerunnable() {
+		s.Detach()
+		return false
 	}
-	s.Detach()
-	return again
+	s.attempt.Stop()
+	for _, o := range s.ops {
+		o.run, o.pieces, o.complete = nil, nil, false
+	}
+	return true
 }
 
 func (s *Step) rerunnable() bool {
@@ -62,40 +61,31 @@ func (s *Step) rerunnable() bool {
 
 // spare returns the sites that a trial may go without (see commit/trial.go). If it comes to nothing, the caller must not notice.
 func (s *Step) spare() mesh.SiteSet {
-	if !s.sealed || s.voted || s.detached || s.abandoned || s.spoilt || s.replay != nil || s.observed || s.job.cfg.ErrorFeedback {
+	if !s.sealed || s.voted || s.detached || s.abandoned || s.spoilt || s.attempt.Spoilt() || s.replay != nil || s.observed || s.job.cfg.ErrorFeedback {
 		return 0
 	}
 	return ^s.roots
 }
 
-// restore makes the step a new one in a view, with the operations that suspend returned, none of which has started.
-func (s *Step) restore(now time.Time, view uint64, again []Op) {
-	for i := range again {
-		*s.ops[i] = again[i]
-		s.ops[i].name.view = view
-	}
-	fresh := newStep(s.job, view, s.number, now)
-	fresh.groups, fresh.ops, fresh.sealed, fresh.watched, fresh.awaited = s.groups, s.ops, s.sealed, s.watched, s.awaited
-	fresh.labels, fresh.stopwatch, fresh.observed = s.labels, s.stopwatch, s.observed
-	*s = *fresh
-	for _, g := range s.groups {
-		*g = strand{ops: g.ops}
+// renew makes a suspended step a new one in a view. It keeps what the caller has said, and no operation has started.
+func (s *Step) renew(now time.Time, view uint64) {
+	*s = Step{job: s.job, number: s.number, groups: s.groups, ops: s.ops, labels: s.labels, stopwatch: s.stopwatch,
+		sealed: s.sealed, watched: s.watched, awaited: s.awaited, observed: s.observed}
+	s.newAttempt(now, view)
+	if s.sealed {
+		s.attempt.Seal()
 	}
 }
 
-// resume starts what suspend returned in a new view, or else asks for an abort.
-func (s *Step) resume(now time.Time, view uint64, again []Op) {
-	if again == nil || s.abandoned {
-		for i := range again {
-			*s.ops[i] = again[i]
-		}
-		for _, o := range s.ops {
-			o.detach()
-		}
+// resume runs a suspended step again in a new view, or else asks for an abort.
+func (s *Step) resume(now time.Time, view uint64, again bool) {
+	if !again || s.abandoned {
+		s.Detach()
 		s.repeatAbort(now)
 		return
 	}
-	s.restore(now, view, again)
+	s.renew(now, view)
+	s.job.reduction.ExpectGroups(len(s.groups))
 	for _, o := range s.ops {
 		s.launch(now, o)
 	}
@@ -120,12 +110,12 @@ func (s *Step) repeatAbort(now time.Time) {
 	}
 }
 
-// rankRoot gives a broadcast the rank that its root, which an elastic job names by
+// rankRoot returns the rank that a broadcast's root, which an elastic job names by
 // site, has among the present members. It reports false if it has none.
-func (o *Op) rankRoot(now time.Time) bool {
+func (o *Op) rankRoot(now time.Time) (rank uint8, ok bool) {
 	s, j := o.step, o.step.job
-	if j.elastic == nil || o.spec.Kind != Broadcast {
-		return true
+	if j.elastic == nil || o.asked.Kind != Broadcast {
+		return o.asked.Root, true
 	}
 	root := mesh.Site(o.asked.Root)
 	s.roots = s.roots.With(root)
@@ -133,12 +123,11 @@ func (o *Op) rankRoot(now time.Time) bool {
 	case j.set.Has(root):
 	case awaited: // the step is run again once that site is back
 		j.ledger.Open(now, s.number)
-		return false
+		return o.asked.Root, false
 	default:
-		detail := fmt.Sprintf("the root of operation %d of group %d is not a member", o.name.index, o.name.group)
+		detail := fmt.Sprintf("the root of operation %d of group %d is not a member", o.index, o.group)
 		j.ledger.Abort(now, s.number, commit.Fault{Site: root, Cause: commit.Regrouped, Detail: detail})
-		return false
+		return o.asked.Root, false
 	}
-	o.spec.Root = uint8(slices.Index(j.sites, root))
-	return true
+	return uint8(slices.Index(j.sites, root)), true
 }

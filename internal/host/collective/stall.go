@@ -24,7 +24,6 @@ type motion struct {
 type stallWatch struct {
 	blocked bool            // Begin had no step to give
 	seen    map[motion]bool // in this wait
-	chunks  uint16          // that this host has sent, and results that it has had
 	since   time.Time
 	checked time.Time
 }
@@ -32,7 +31,7 @@ type stallWatch struct {
 func (j *Job) motion() motion {
 	m := motion{commits: j.ledger.Commits()}
 	if j.step != nil {
-		m.missing = j.step.missing
+		m.missing = j.step.attempt.Missing()
 	}
 	table := j.engine.transport.Access.Table
 	for _, site := range j.sites {
@@ -58,7 +57,7 @@ func (j *Job) watchForStall(now time.Time) {
 	}
 	slept := now.Sub(w.checked) > stallTime/2
 	_, inView := j.ledger.View()
-	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0 || j.lacksHost(now))))
+	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending() || j.lacksHost(now))))
 	latest := j.motion()
 	if !waiting || slept || len(w.seen) >= maxSeen {
 		w.seen = nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -15,17 +16,14 @@ import (
 
 // Step is one host's part in one step.
 type Step struct {
-	job      *Job
-	view     uint64
-	number   uint64
-	members  mesh.SiteSet
-	replay   replay // if it has already committed, without this site
-	begun    time.Time
-	groups   map[uint32]*strand
-	ops      []*Op
-	pending  int // operations without their whole result
-	unopened int // groups whose next opening has yet to come
-	digest   commit.Digest
+	job     *Job
+	view    uint64
+	number  uint64
+	members mesh.SiteSet
+	replay  replay          // if it has already committed, without this site
+	attempt *reduce.Attempt // the latest
+	groups  map[uint32][]*Op
+	ops     []*Op
 
 	labels, replayedLabels commit.Labels // the caller's, and in a replay the members'
 
@@ -41,35 +39,41 @@ type Step struct {
 	outcome       commit.Outcome
 	request       commit.Fault // the abort that the caller asked for
 
-	unacked      map[*outgoing]bool
-	unsent       mesh.Work
-	missing      int  // the work whose results this host lacks: see Op.work
-	treeless     int  // and that for which it has no trees yet
-	large        bool // it has had more than a tail
-	unreviewed   []finished
-	earlyReviews []earlyReview
-	copies       map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
-	reviewing    int                       // tasks, of both
-	lease        *lease
-	stopwatch    *stopwatch
-	observed     bool         // some operation has been: see Op.Observe
-	roots        mesh.SiteSet // of an elastic job's broadcasts
-	unserved     bool         // it is not yet known whether it is a replay: see grace.go
-	comparing    bool         // a replay that is sealed waits: see founders.go
-	spoilt       bool         // a check has failed here, so this host must not vote
-
-	// At a leader.
-	waiting    []*Op // with slices that have no trees yet
-	unready    []*Op // that some member may not have begun
-	ring       []int // its order, once chosen
-	unassigned int
-	unwindowed int // bytes of slices that have had trees with no regard to the links' pace
-	unheard    int // work that its own results say nothing of, until its chunks are acknowledged
+	copies    map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
+	stopwatch *stopwatch
+	observed  bool         // some operation has been: see Op.Observe
+	roots     mesh.SiteSet // of an elastic job's broadcasts
+	unserved  bool         // it is not yet known whether it is a replay: see grace.go
+	comparing bool         // a replay that is sealed waits: see founders.go
+	spoilt    bool         // the founders differ, so this host must not vote
 }
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
-	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32]*strand),
-		unacked: map[*outgoing]bool{}, lease: new(lease), stopwatch: newStopwatch(now), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
+	s := &Step{job: j, number: number, groups: make(map[uint32][]*Op), stopwatch: newStopwatch(now)}
+	s.newAttempt(now, view)
+	return s
+}
+
+// newAttempt begins one among the present members.
+func (s *Step) newAttempt(now time.Time, view uint64) {
+	s.view, s.members = view, s.job.set
+	s.attempt = s.job.reduction.Begin(now, view, s.number, owner{s.stopwatch, s})
+}
+
+// owner implements reduce.Owner.
+type owner struct {
+	*stopwatch
+	step *Step
+}
+
+func (o owner) Worked(now time.Time) { o.step.job.settle(now) }
+
+func (o owner) Failed(now time.Time, f reduce.Fault) {
+	cause := commit.Diverged
+	if f.Mismatch {
+		cause = commit.Mismatch
+	}
+	o.step.fault(now, commit.Fault{Site: f.Site, Cause: cause, Detail: f.Detail})
 }
 
 // Number returns the step's place in the job, counting those that aborted.
@@ -93,11 +97,14 @@ func (s *Step) Sealed() bool { return s.sealed }
 // Detached reports whether the step has stopped work and given its buffers back.
 func (s *Step) Detached() bool { return s.detached }
 
-func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || len(s.unacked) > 0) }
+func (s *Step) busy() bool { return !s.detached && s.attempt.Busy() }
 
-func (s *Step) op(name opName) *Op {
-	if g := s.groups[name.group]; g != nil && int(name.index) < len(g.ops) {
-		return g.ops[name.index]
+// pending reports whether some operation lacks its result.
+func (s *Step) pending() bool { return s.attempt.Pending() }
+
+func (s *Step) op(name reduce.Name) *Op {
+	if ops := s.groups[name.Group]; int(name.Index) < len(ops) {
+		return ops[name.Index]
 	}
 	return nil
 }
@@ -111,15 +118,15 @@ func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, d
 
 // SubmitScaled is Submit for a sum of floats whose input here is src times 2^shift. Members need not agree on that.
 func (s *Step) SubmitScaled(now time.Time, group uint32, spec Spec, dst, src []byte, shift uint8, done func()) *Op {
-	j, g := s.job, cmp.Or(s.groups[group], new(strand))
-	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(g.ops))}, asked: spec, dst: dst, src: src, shift: shift, done: done}
+	j := s.job
+	o := &Op{step: s, group: group, index: uint32(len(s.groups[group])), asked: spec, dst: dst, src: src, shift: shift, done: done}
 	if s.detached {
 		o.end()
 		return o
 	}
 	j.now = now
-	s.groups[group], g.ops, s.ops = g, append(g.ops, o), append(s.ops, o)
-	s.timeSubmit(now, o)
+	s.groups[group], s.ops = append(s.groups[group], o), append(s.ops, o)
+	s.timeSubmit(now, len(src))
 	if s.replay != nil {
 		s.replayOp(now, o)
 	} else {
@@ -132,16 +139,22 @@ func (s *Step) SubmitScaled(now time.Time, group uint32, spec Spec, dst, src []b
 // launch starts an operation among the present members.
 func (s *Step) launch(now time.Time, o *Op) {
 	j := s.job
-	o.spec = o.asked
-	o.takeInput()
-	if !j.takesPart() || !o.rankRoot(now) { // the first: it is run again when the cluster file names every member
-		s.pending++ // so that the step never votes
+	spec, runs := o.asked, j.takesPart() // if not, it is run again when the cluster file names every member
+	if runs {
+		spec.Root, runs = o.rankRoot(now)
+	}
+	if o.input == nil {
+		o.input = reduce.NewInput(o.src)
+	}
+	o.run = s.attempt.Add(reduce.Request{Group: o.group, Spec: spec, Dst: o.dst, Src: o.input, Shift: o.shift, Done: o.finish})
+	if !runs { // so the step never votes
 		return
 	}
-	o.start(now)
-	for _, m := range j.takeEarly(o.name) {
-		if o.deliver(now, m) != transport.Kept {
-			m.frame.Release()
+	o.run.Start(now)
+	o.pieces = o.run.Pieces()
+	for _, m := range j.takeEarly(reduce.Name{View: s.view, Step: s.number, Group: o.group, Index: o.index}) {
+		if o.run.Deliver(now, m) != transport.Kept {
+			m.Frame.Release()
 		}
 	}
 	if j.elastic != nil {
@@ -165,6 +178,7 @@ func (s *Step) setLabel(label *string, text string) {
 func (s *Step) Seal(now time.Time) {
 	s.timeSeal(now)
 	s.sealed = true
+	s.attempt.Seal()
 	if s.detached {
 		return
 	}
@@ -173,10 +187,10 @@ func (s *Step) Seal(now time.Time) {
 		s.job.settle(now)
 		return
 	}
-	names := slices.SortedFunc(maps.Keys(s.job.early), func(a, b opName) int {
-		return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(a.group, b.group), cmp.Compare(a.index, b.index))
+	names := slices.SortedFunc(maps.Keys(s.job.early), func(a, b reduce.Name) int {
+		return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(a.Group, b.Group), cmp.Compare(a.Index, b.Index))
 	})
-	if len(names) > 0 && names[0].step == s.number {
+	if len(names) > 0 && names[0].Step == s.number {
 		s.lacks(now, s.job.early[names[0]][0])
 	}
 	s.job.settle(now)
@@ -214,22 +228,14 @@ func (s *Step) Expire(now time.Time) {
 	s.job.settle(now)
 }
 
-func (s *Step) fault(now time.Time, rank int, cause commit.Cause, detail string) {
+func (s *Step) fault(now time.Time, f commit.Fault) {
 	s.job.now = now
-	s.job.ledger.Abort(now, s.number, commit.Fault{Site: s.job.sites[rank], Cause: cause, Detail: detail})
+	s.job.ledger.Abort(now, s.number, f)
 }
 
-// disagree aborts the step because another member's operation is not this one's.
-// Of the two, the later rank is blamed, so that both ends name the same site.
-func (s *Step) disagree(now time.Time, m message, mine string) {
-	j := s.job
-	s.fault(now, max(m.from, j.rank), commit.Mismatch, fmt.Sprintf("operation %d of group %d: %s has %v, but %s has %s",
-		m.index, m.group, j.engine.names[j.sites[m.from]], m.spec, j.engine.names[j.sites[j.rank]], mine))
-}
-
-func (s *Step) lacks(now time.Time, m message) {
+func (s *Step) lacks(now time.Time, m reduce.Message) {
 	if !s.abandoned { // or else it is only that the caller stopped early
-		s.disagree(now, m, "no such operation")
+		s.attempt.Lacks(now, m)
 	}
 }
 
@@ -248,15 +254,14 @@ func (s *Step) advance(now time.Time) {
 		s.job.elastic.ledger.Watch(now, s.number)
 	}
 	s.timeWait(now)
-	s.assign(now)
-	s.review(now)
-	if s.sealed && s.pending == 0 && !s.voted {
+	s.attempt.Advance(now)
+	if s.sealed && !s.pending() && !s.voted {
 		s.copyResults()
 	}
-	if s.sealed && s.pending == 0 && s.unopened == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
+	if digest, done := s.attempt.Done(); done && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
 		s.voted = true
 		s.stopwatch.endWait(now, mesh.Awaited{})
-		s.job.ledger.Vote(now, s.number, s.digest, s.labels)
+		s.job.ledger.Vote(now, s.number, commit.Digest(digest), s.labels)
 	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
 		e.ledger.Await(now, s.number)
 	} else if member, fixed := s.job.ledger.(*commit.Member); fixed && !s.voted {
@@ -276,13 +281,8 @@ func (s *Step) Detach() {
 	if s.detached {
 		return
 	}
-	s.detached, s.waiting, s.unreviewed, s.earlyReviews = true, nil, nil, nil
-	s.lease.end()
-	s.job.engine.tasks.dropEnded()
-	for out := range s.unacked { // in any order
-		s.job.engine.transport.Cancel(&out.Message)
-		out.release()
-	}
+	s.detached = true
+	s.attempt.Stop()
 	for _, o := range s.ops {
 		o.detach()
 	}
@@ -294,8 +294,7 @@ func (s *Step) end(outcome commit.Outcome) {
 	s.decided, s.outcome, j.step = true, outcome, nil
 	s.Detach()
 	if outcome.Committed {
-		s.advanceResiduals()
-		s.adoptOpenings()
+		s.attempt.Commit()
 		if j.elastic != nil {
 			j.elastic.committed(s)
 		} else {
@@ -317,7 +316,7 @@ func (j *Job) mourn(now time.Time) {
 	if s := j.step; s != nil && s.mourns {
 		for _, h := range j.neighbours() {
 			if j.engine.knows(h) && j.engine.transport.Ended(now, h) {
-				s.fault(now, slices.Index(j.sites, h.Site), commit.Restarted, fmt.Sprintf("the process of host %d has ended", h.ID))
+				s.fault(now, commit.Fault{Site: h.Site, Cause: commit.Restarted, Detail: fmt.Sprintf("the process of host %d has ended", h.ID)})
 			}
 		}
 	}

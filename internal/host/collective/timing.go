@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -115,24 +116,24 @@ func (s *Step) Timing() *Timing { return &s.stopwatch.Timing }
 func (s *Step) Labels() commit.Labels { return s.labels }
 
 // Waiting reports whether the step needs something of other hosts, and not only of its caller.
-func (s *Step) Waiting() bool { return !s.decided && (s.sealed || s.abandoned || s.pending > 0) }
+func (s *Step) Waiting() bool { return !s.decided && (s.sealed || s.abandoned || s.pending()) }
 
 // Receiving returns the site that last sent something, if the step lacks results and no site is to blame for that.
 func (s *Step) Receiving() (from mesh.Site, ok bool) {
 	w := s.stopwatch
-	return w.sender, !s.detached && s.pending > 0 && w.suspect.For == 0 && w.total[mesh.NeedData] > 0
+	return w.sender, !s.detached && s.pending() && w.suspect.For == 0 && w.total[mesh.NeedData] > 0
 }
 
-func (s *Step) timeSubmit(now time.Time, o *Op) {
+func (s *Step) timeSubmit(now time.Time, inputBytes int) {
 	s.stopwatch.enter(now)
 	s.stopwatch.Operations++
-	s.stopwatch.InputBytes += len(o.src)
+	s.stopwatch.InputBytes += inputBytes
 }
 
 // timeResults charges nobody for the work on the last chunk.
-func (s *Step) timeResults() {
-	if s.pending == 0 {
-		s.stopwatch.endWait(s.job.now, mesh.Awaited{})
+func (s *Step) timeResults(now time.Time) {
+	if !s.pending() {
+		s.stopwatch.endWait(now, mesh.Awaited{})
 	}
 }
 
@@ -141,18 +142,20 @@ func (s *Step) timeSeal(now time.Time) {
 	case s.sealed || s.decided:
 	case len(s.ops) == 0:
 		w.enter(now)
-	case s.pending == 0:
+	case !s.pending():
 		w.Idle = now.Sub(w.moved)
 		w.endWait(now, mesh.Awaited{})
 	}
 }
 
-func (o *Op) timeArrival(now time.Time, m *message) {
-	w, from := o.step.stopwatch, o.step.job.sites[m.from]
-	o.heard = o.heard.With(from)
-	w.ReceivedBytes, w.sender = w.ReceivedBytes+len(m.body), from
+// Sent implements reduce.Owner.
+func (w *stopwatch) Sent(bytes int) { w.SentBytes += bytes }
+
+// Arrived implements reduce.Owner.
+func (w *stopwatch) Arrived(now time.Time, from mesh.Site, bytes int, begun bool) {
+	w.ReceivedBytes, w.sender = w.ReceivedBytes+bytes, from
 	w.endWait(now, mesh.Awaited{Site: from, For: mesh.NeedData})
-	if m.kind == kindBegun {
+	if begun {
 		w.blameStart(from)
 	}
 }
@@ -194,7 +197,7 @@ func (s *Step) suspect(now time.Time) mesh.Awaited {
 	case s.voted:
 		return mesh.Awaited{Site: f.Site, For: mesh.NeedVote}
 	// When all are at work the ledger names any of them.
-	case s.pending > 0 && !slices.ContainsFunc(s.ops, func(o *Op) bool { return !o.complete && o.heard.Has(f.Site) }):
+	case s.pending() && !s.attempt.Receiving(f.Site):
 		return mesh.Awaited{Site: f.Site, For: mesh.NeedStart}
 	}
 	return mesh.Awaited{}
@@ -204,7 +207,7 @@ func (s *Step) estimateFloor() {
 	j, w := s.job, s.stopwatch
 	access := j.engine.transport.Access
 	packing := access.Plan.Packing(j.set)
-	if packing == nil || packing.Rate == 0 || s.pending == 0 || w.looked.Sub(w.Began) < tableLag {
+	if packing == nil || packing.Rate == 0 || !s.pending() || w.looked.Sub(w.Began) < reduce.TableLag {
 		return
 	}
 	for _, work := range access.Table[j.sites[0]].Work.Jobs {

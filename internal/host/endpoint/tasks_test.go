@@ -11,6 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -24,7 +25,7 @@ type crew struct {
 }
 
 type started struct {
-	task *collective.Task
+	task *reduce.Task
 	done chan struct{}
 }
 
@@ -32,7 +33,7 @@ func (c *crew) engine() *collective.Engine { return c.sites[1].Collectives }
 
 var workerMemory = sync.Pool{New: func() any { return new(codec.Worker) }}
 
-func runTask(task *collective.Task) {
+func runTask(task *reduce.Task) {
 	w := workerMemory.Get().(*codec.Worker)
 	defer workerMemory.Put(w)
 	task.Run(w)

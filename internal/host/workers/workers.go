@@ -16,7 +16,7 @@ import (
 	"sync"
 
 	"github.com/braid-net/braid/internal/host/codec"
-	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/proto/drive"
 )
 
@@ -35,7 +35,7 @@ const (
 // Pool is an engine's workers.
 type Pool struct {
 	driver  *drive.Driver
-	engine  *collective.Engine
+	engine  *reduce.Host
 	stop    chan struct{}
 	running sync.WaitGroup
 
@@ -46,7 +46,7 @@ type Pool struct {
 }
 
 // Start starts the workers of an engine that driver guards.
-func Start(driver *drive.Driver, engine *collective.Engine) *Pool {
+func Start(driver *drive.Driver, engine *reduce.Host) *Pool {
 	p := &Pool{driver: driver, engine: engine, stop: make(chan struct{})}
 	for range min(runtime.NumCPU(), most) {
 		wake := drive.NewSignal()
@@ -90,7 +90,7 @@ func (p *Pool) Stop() {
 
 func (p *Pool) work(wake drive.Signal) {
 	var memory *codec.Worker
-	tasks := make([]*collective.Task, 0, batch)
+	tasks := make([]*reduce.Task, 0, batch)
 	for {
 		select {
 		case <-wake:
@@ -113,7 +113,7 @@ func (p *Pool) work(wake drive.Signal) {
 }
 
 // exchange finishes tasks and takes others in their place. If there are none, the worker is idle again.
-func (p *Pool) exchange(tasks []*collective.Task, wake drive.Signal) []*collective.Task {
+func (p *Pool) exchange(tasks []*reduce.Task, wake drive.Signal) []*reduce.Task {
 	now := p.driver.Lock()
 	defer p.driver.Unlock()
 	for _, t := range tasks {

@@ -4,7 +4,7 @@ package plant
 type hook struct{ file, at, before, after string }
 
 // added has, for each package that needs one, the file in testdata with what its hooks call.
-var added = map[string]string{"host/codec": "codec.go", "host/collective": "collective.go"}
+var added = map[string]string{"host/codec": "codec.go", "host/collective": "collective.go", "host/reduce": "reduce.go"}
 
 var hooks = []hook{
 	{file: "host/codec/chunk.go", at: "return xxh3.Hash128Seed(values,", before: `if unchecked() {
@@ -26,20 +26,20 @@ var hooks = []hook{
 			return
 		}
 		`},
-	{file: "host/collective/review.go", at: "for s.reviewIsDue()", before: `if plant.On(plant.Unchecked) {
-			s.unreviewed = nil
+	{file: "host/reduce/review.go", at: "for a.reviewIsDue()", before: `if plant.On(plant.Unchecked) {
+			a.unreviewed = nil
 		}
 		`},
-	{file: "host/collective/assign.go", at: "if o.slices[i].trees == nil", before: `if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
+	{file: "host/reduce/assign.go", at: "if o.slices[i].trees == nil", before: `if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
 			t = schedule.Star(t.Root, len(j.sites))
 		}
 		`},
 	{file: "host/transport/queue.go", at: "if l.overtaking > mostOvertaking*l.first.size", after: " && !plant.On(plant.BarePriorities)"},
 	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
 	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
-	{file: "host/collective/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]message"},
+	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
-	{file: "host/collective/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
+	{file: "host/reduce/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
 	{file: "host/collective/elastic.go", at: "e.late.aborted, e.overruns = e.ledger.FirstStep(), 0", before: "e.skipCatchingUp()\n"},
 	{file: "host/collective/elastic.go", at: "again := s.suspend()", before: `if s.mayKeepExcludedInput() && s.voted && !s.detached {
 			e.takeSeats(now)

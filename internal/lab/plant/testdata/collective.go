@@ -1,7 +1,6 @@
 package collective
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -24,22 +23,6 @@ func (e *Elastic) skipCatchingUp() {
 	}
 }
 
-// plantStale is the planted bug that takes an earlier attempt's chunk for this one's.
-func (o *Op) plantStale(m *message) {
-	if j := o.step.job; plant.On(plant.StaleChunk) && m.slice == 0 {
-		key := [3]uint32{m.group, m.index, uint32(m.from)}
-		if j.stale == nil {
-			j.stale = make(map[[3]uint32]message)
-		}
-		m.body = slices.Clone(m.body)
-		old := j.stale[key]
-		j.stale[key] = *m
-		if old.spec == m.spec {
-			m.body = old.body
-		}
-	}
-}
-
 var firstInputs sync.Map
 
 // plantFirstInput is the planted bug that takes a host's first input to a step for that of a later try.
@@ -47,7 +30,7 @@ func (s *Step) plantFirstInput(group uint32, src []byte) []byte {
 	if !plant.On(plant.StaleInput) || s.job.elastic == nil || s.replay != nil {
 		return src
 	}
-	name := [...]any{s.job.elastic.Founding(), s.job.engine.transport.Self(), s.number, group, len(cmp.Or(s.groups[group], new(strand)).ops), len(src)}
+	name := [...]any{s.job.elastic.Founding(), s.job.engine.transport.Self(), s.number, group, len(s.groups[group]), len(src)}
 	first, _ := firstInputs.LoadOrStore(name, slices.Clone(src))
 	return first.([]byte)
 }

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"time"
@@ -31,13 +31,13 @@ type load struct {
 
 // noteWork counts the time that a task took.
 func (j *Job) noteWork(now time.Time, took time.Duration) {
-	s := &j.engine.load
+	s := &j.host.load
 	if now.Sub(s.since) >= loadWindow {
 		s.since, s.spent, s.limit = now, 0, 0
 	}
 	s.spent += min(took, longestSlice)
 	if s.spent > s.limit { // the processors may have grown with the load
-		s.limit = time.Duration(j.engine.Processors()) * loadWindow / 2
+		s.limit = time.Duration(j.host.Processors()) * loadWindow / 2
 	}
 	if s.spent > s.limit {
 		s.until = now.Add(rawHold)
@@ -58,14 +58,14 @@ func (j *Job) saysOverloaded(now time.Time) bool {
 	if j.rank == 0 {
 		return now.Before(j.rawUntil)
 	}
-	return now.Before(j.engine.load.until)
+	return now.Before(j.host.load.until)
 }
 
 // reportOverload makes sure that an operation's leader hears, by saying again that this member has begun it.
 func (o *Op) reportOverload(now time.Time) {
-	j := o.step.job
+	j := o.attempt.job
 	if j.rank != 0 && j.saysOverloaded(now) && now.Sub(j.overloadReported) >= rawHold/2 {
 		j.overloadReported = now
-		o.step.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
+		o.attempt.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}
 }

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"sync"
@@ -11,25 +11,25 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// The engine decides what is to be done to a slice's bytes, and leaves the doing to a task:
+// The host decides what is to be done to a slice's bytes, and leaves the doing to a task:
 //
-//	Engine.TakeTask    with the engine locked
+//	Host.TakeTask    with the host locked
 //	Task.Run           on any goroutine, beside any other task, with no lock
-//	Engine.FinishTask  with the engine locked, in any order
+//	Host.FinishTask  with the host locked, in any order
 //
 // No two tasks write the same bytes, because a slice is marked as summed or
-// finished when its task is made. Run reads nothing that the engine may change.
+// finished when its task is made. Run reads nothing that the host may change.
 
 // Task is work on bytes that a step is waiting for.
 type Task struct {
 	run    func(*Task, *codec.Worker)
 	finish func(*Task, time.Time)
 	op     *Op
-	lease  *lease
+	lease  *Lease
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any
-	input   *input    // that sum.Own is part of, if it has one
+	input   *Input    // that sum.Own is part of, if it has one
 	offset  int       // of that part
 	divisor int
 	dst     []byte       // the slice's place in the result
@@ -45,34 +45,37 @@ type Task struct {
 	took    time.Duration
 }
 
-// lease is the tasks' right to touch one step's buffers.
-type lease struct {
-	mu    sync.RWMutex // a running task holds it for reading; after the engine's lock in the order
+// Lease is the right of other goroutines to touch a caller's buffers. The zero value has not ended.
+type Lease struct {
+	mu    sync.RWMutex // a running task holds it for reading; after the host's lock in the order
 	ended bool
 }
 
-// end returns when no task is running, and none will. It waits for at most one slice's work on each worker.
-func (l *lease) end() {
+// End returns when no task is running, and none will. It waits for at most one slice's work on each worker.
+func (l *Lease) End() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ended = true
 }
 
-// Run does the work, unless the step has given its buffers back.
-func (t *Task) Run(w *codec.Worker) {
-	t.lease.mu.RLock()
-	defer t.lease.mu.RUnlock()
-	switch {
-	case t.lease.ended:
-	case t.clock == nil:
-		t.run(t, w)
-		t.checkInput()
-	default:
-		began := t.clock()
-		t.run(t, w)
-		t.checkInput()
-		t.took = t.clock().Sub(began)
+// Do calls f unless the lease has ended, and holds it meanwhile.
+func (l *Lease) Do(f func()) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if !l.ended {
+		f()
 	}
+}
+
+// Run does the work, unless the attempt has given its buffers back.
+func (t *Task) Run(w *codec.Worker) {
+	t.lease.Do(func() {
+		if t.clock != nil {
+			defer func(began time.Time) { t.took = t.clock().Sub(began) }(t.clock())
+		}
+		t.run(t, w)
+		t.checkInput()
+	})
 }
 
 // tasks are those that have not been taken.
@@ -86,19 +89,19 @@ var taskPool = sync.Pool{New: func() any { return new(Task) }}
 // newTask returns a task for the caller to fill in and then queue.
 func (o *Op) newTask(run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
 	t := taskPool.Get().(*Task)
-	t.run, t.finish, t.op, t.lease, t.culprit = run, finish, o, o.step.lease, codec.Here
+	t.run, t.finish, t.op, t.lease, t.culprit = run, finish, o, &o.attempt.lease, codec.Here
 	return t
 }
 
 // sliceTask is newTask for the work on one slice, which is timed.
 func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
 	t := o.newTask(run, finish)
-	t.sum.Slice, t.clock = o.coding(now, i), o.step.job.engine.Clock
+	t.sum.Slice, t.clock = o.coding(now, i), o.attempt.job.host.Clock
 	return t
 }
 
 func (t *Task) queue() {
-	q := &t.op.step.job.engine.tasks
+	q := &t.op.attempt.job.host.tasks
 	if len(t.inputs) > 0 {
 		q.arrived.Push(t)
 	} else {
@@ -107,29 +110,29 @@ func (t *Task) queue() {
 }
 
 // Tasks returns how many are waiting to be taken, and how many of those hold chunks that have arrived.
-func (e *Engine) Tasks() (all, arrived int) {
-	return e.tasks.arrived.Len() + e.tasks.own.Len(), e.tasks.arrived.Len()
+func (h *Host) Tasks() (all, arrived int) {
+	return h.tasks.arrived.Len() + h.tasks.own.Len(), h.tasks.arrived.Len()
 }
 
 // TakeTask returns the next task, or nil. The caller must run it and finish it.
-func (e *Engine) TakeTask() *Task {
+func (h *Host) TakeTask() *Task {
 	switch {
-	case e.tasks.arrived.Len() > 0:
-		return e.tasks.arrived.Pop()
-	case e.tasks.own.Len() > 0:
-		return e.tasks.own.Pop()
+	case h.tasks.arrived.Len() > 0:
+		return h.tasks.arrived.Pop()
+	case h.tasks.own.Len() > 0:
+		return h.tasks.own.Pop()
 	}
 	return nil
 }
 
 // FinishTask acts on what a task has made, and keeps the task.
-func (e *Engine) FinishTask(now time.Time, t *Task) {
-	if !t.lease.ended { // only the engine writes it
-		j := t.op.step.job
-		j.now = now
-		j.noteWork(now, t.took)
+func (h *Host) FinishTask(now time.Time, t *Task) {
+	if !t.lease.ended { // only the host writes it
+		a := t.op.attempt
+		a.now = now
+		a.job.noteWork(now, t.took)
 		t.finish(t, now)
-		j.settle(now)
+		a.owner.Worked(now)
 	}
 	t.release()
 }
@@ -160,13 +163,13 @@ func (t *Task) release() {
 }
 
 // RunTasks does every task at once, for a caller that has no workers.
-func (e *Engine) RunTasks(now time.Time) {
-	for t := e.TakeTask(); t != nil; t = e.TakeTask() {
-		if e.worker == nil {
-			e.worker = new(codec.Worker)
+func (h *Host) RunTasks(now time.Time) {
+	for t := h.TakeTask(); t != nil; t = h.TakeTask() {
+		if h.worker == nil {
+			h.worker = new(codec.Worker)
 		}
-		t.Run(e.worker)
-		e.FinishTask(now, t)
+		t.Run(h.worker)
+		h.FinishTask(now, t)
 	}
 }
 
@@ -209,7 +212,7 @@ func (t *Task) total(w *codec.Worker, room []byte) {
 // sendOn sends a slice's chunk up or down its tree, unless a check has failed.
 func (t *Task) sendOn(now time.Time) {
 	o, i := t.op, t.sum.Number
-	j, sl := o.step.job, &o.slices[i]
+	j, sl := o.attempt.job, &o.slices[i]
 	switch {
 	case t.err != nil && t.culprit == codec.Here:
 		o.damaged(now, j.rank, i, t.err)
@@ -222,8 +225,8 @@ func (t *Task) sendOn(now time.Time) {
 		up := o.chunk(kindPartial, i)
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
-		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		sent := o.step.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.step.job.rank))
+		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
+		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
 		if o.onlyFeeds() {
 			sent.work = o.spec.work(sl.size)
 		}
@@ -234,15 +237,15 @@ func (t *Task) sendOn(now time.Time) {
 func (t *Task) sendToAll(now time.Time) {
 	o, i := t.op, t.sum.Number
 	if t.err != nil {
-		o.damaged(now, o.step.job.rank, i, t.err)
+		o.damaged(now, o.attempt.job.rank, i, t.err)
 		return
 	}
-	j, sl, up := o.step.job, &o.slices[i], o.chunk(kindPartial, i)
+	j, sl, up := o.attempt.job, &o.slices[i], o.chunk(kindPartial, i)
 	for rank, site := range j.sites {
 		if rank != j.rank {
 			up.ranks, up.trees = mesh.SetOf(mesh.Site(j.rank)), schedule.Star(rank, len(j.sites)).Hash
-			*o.step.backlog(site, sl.modes.spread) -= uint64(sl.expected)
-			o.step.sendChunk(now, rank, up, &t.out, sl.sending(sl.modes.spread, 0))
+			*o.attempt.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+			o.attempt.sendChunk(now, rank, up, &t.out, sl.sending(sl.modes.spread, 0))
 		}
 	}
 }

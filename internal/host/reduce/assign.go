@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"math"
@@ -25,8 +25,8 @@ const (
 	// mostAtOnce bounds what a leader assigns before it lets the news leave, and the
 	// workers begin. A window can be twenty thousand slices.
 	mostAtOnce = 8 << 20
-	// tableLag is how long the table may take to show that a step has begun.
-	tableLag = 200 * time.Millisecond
+	// TableLag is how long the table may take to show that a step has begun.
+	TableLag = 200 * time.Millisecond
 )
 
 // modes says how a slice's chunks find their paths, up and down.
@@ -35,31 +35,31 @@ type modes struct{ reduce, spread transport.Mode }
 func (m modes) append(b []byte) []byte { return append(b, byte(m.reduce), byte(m.spread)) }
 
 // lead takes a new operation at its group's leader.
-func (s *Step) lead(now time.Time, o *Op) {
+func (a *Attempt) lead(now time.Time, o *Op) {
 	switch {
-	case o.name.index == 0 && s.job.usesOpenings():
+	case o.name.Index == 0 && a.job.usesOpenings():
 		o.offerOpening(now)
 	case o.assigned > 0 && !o.addedEverywhere(): // or members that have no such operation might never hear of it
 		o.tellMembers(now, kindAssign, 0, modes{}.append(nil))
 	}
-	if o.spec.Size == 0 || (o.spec.Kind != AllReduce && s.job.cfg.Schedule == Ring) {
+	if o.spec.Size == 0 || (o.spec.Kind != AllReduce && a.job.cfg.Schedule == Ring) {
 		o.assign(now, len(o.slices))
 		return
 	}
 	if o.onlyFeeds() {
-		s.unheard += o.work(0, len(o.slices))
+		a.unheard += o.work(0, len(o.slices))
 	}
 	o.begunBy(now, 0)
-	s.unready = append(s.unready, o)
+	a.unready = append(a.unready, o)
 	if o.assigned < len(o.slices) {
-		s.waiting = append(s.waiting, o)
+		a.waiting = append(a.waiting, o)
 	}
-	s.unassigned += o.work(o.assigned, len(o.slices))
+	a.unassigned += o.work(o.assigned, len(o.slices))
 }
 
 // onlyFeeds reports whether this is a leader that gets none of the results, and so must go by acknowledgements.
 func (o *Op) onlyFeeds() bool {
-	j := o.step.job
+	j := o.attempt.job
 	return j.rank == 0 && o.spec.Kind == Reduce && o.spec.Root != 0 && j.cfg.Schedule != Ring
 }
 
@@ -80,31 +80,31 @@ func (o *Op) inTurn(turn int) int {
 }
 
 // partOfSite returns this host's part of its site's work, in a step that it leads.
-func (s *Step) partOfSite(now time.Time) float64 {
-	j := s.job
-	if now.Sub(s.begun) > tableLag {
-		own := j.travelling(s.missing)
-		for _, w := range j.engine.transport.Access.Table[j.sites[0]].Work.Jobs {
+func (a *Attempt) partOfSite(now time.Time) float64 {
+	j := a.job
+	if now.Sub(a.begun) > TableLag {
+		own := j.travelling(a.missing)
+		for _, w := range j.host.access.Table[j.sites[0]].Work.Jobs {
 			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
 				return float64(own) / float64(w.Outstanding)
 			}
 		}
 	}
-	return 1 / float64(len(j.cfg.Hosts[0]))
+	return 1 / float64(len(j.placement.Hosts[0]))
 }
 
 // assign gives trees to as many slices as keep the links busy.
-func (s *Step) assign(now time.Time) {
-	if len(s.waiting) == 0 {
+func (a *Attempt) assign(now time.Time) {
+	if len(a.waiting) == 0 {
 		return
 	}
-	j := s.job
-	room := s.unassigned + 1
+	j := a.job
+	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
+		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
-		if free := window + s.overtake(now) - (s.missing + s.unheard - s.unassigned); free < s.unassigned {
+		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
 			if room < window/assignBatches {
 				return
@@ -113,18 +113,18 @@ func (s *Step) assign(now time.Time) {
 	}
 	if room > mostAtOnce {
 		room = mostAtOnce
-		j.engine.transport.TickBy(now)
+		j.host.sender.TickBy(now)
 	}
-	for len(s.waiting) > 0 && room > 0 {
-		o := s.waiting[0]
+	for len(a.waiting) > 0 && room > 0 {
+		o := a.waiting[0]
 		upTo := o.assigned
 		for ; upTo < len(o.slices) && room > 0; upTo++ {
 			work := o.work(upTo, upTo+1)
-			room, s.unassigned = room-work, s.unassigned-work
+			room, a.unassigned = room-work, a.unassigned-work
 		}
 		o.assign(now, upTo)
 		if upTo == len(o.slices) {
-			s.waiting = s.waiting[1:]
+			a.waiting = a.waiting[1:]
 		}
 	}
 }
@@ -133,13 +133,13 @@ func (s *Step) assign(now time.Time) {
 // once, and would keep every other job waiting until the last had gone. So they go in stages, which allow for links far slower than they are thought.
 func (o *Op) deferral(now time.Time, sl *slice) time.Duration {
 	const stage, slack = 2 * time.Second, 10
-	s, j := o.step, o.step.job
+	a, j := o.attempt, o.attempt.job
 	if j.cfg.Schedule != Ring && !(o.spec.pairwise() && sl.owner == j.rank) {
 		return 0
 	}
 	rate, _ := j.scheduler.Pace(now)
-	ahead := slack * float64(s.unwindowed) / max(rate, 1)
-	s.unwindowed += sl.size
+	ahead := slack * float64(a.unwindowed) / max(rate, 1)
+	a.unwindowed += sl.size
 	return time.Duration(min(ahead, 1e6) * float64(time.Second)).Truncate(stage)
 }
 
@@ -163,9 +163,9 @@ func (o *Op) assign(now time.Time, upTo int) {
 // tellMembers is for a leader.
 func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
 	m := o.message(kind, slice)
-	m.body = body
-	for rank := 1; rank < len(o.step.job.sites); rank++ {
-		o.step.send(now, rank, m, transport.Message{Class: wire.Control})
+	m.Body = body
+	for rank := 1; rank < len(o.attempt.job.sites); rank++ {
+		o.attempt.send(now, rank, m, transport.Message{Class: wire.Control})
 	}
 }
 
@@ -188,10 +188,10 @@ func (j *Job) plannedModes() modes {
 
 // treesFor decides what kind of trees an operation's next slices get.
 func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
-	s, j := o.step, o.step.job
+	a, j := o.attempt, o.attempt.job
 	n, cfg := len(j.sites), j.cfg
 	rate, _ := j.scheduler.Pace(now)
-	little := max(littleBytes, int(rate*littleTime.Seconds())/len(cfg.Hosts[0]))
+	little := max(littleBytes, int(rate*littleTime.Seconds())/len(j.placement.Hosts[0]))
 	routed, _ := j.modes()
 	how = modes{routed, routed}
 	rooted := func(owner, otherwise int) int {
@@ -201,10 +201,10 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 		return owner
 	}
 	inTurn := func() int { j.turn++; return j.turn % n }
-	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), s.ringOrder()) }
+	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), a.ringOrder()) }
 	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
 	switch {
-	case cfg.Schedule == Auto && j.travelling(s.missing+s.unheard) <= little, o.spec.Size == 0, n == 1:
+	case cfg.Schedule == Auto && j.travelling(a.missing+a.unheard) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
 	case o.spec.multipliesFloats():
@@ -230,9 +230,9 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	}, j.plannedModes()
 }
 
-func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
-	j := o.step.job
-	r := wire.NewReader(m.body)
+func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
+	j := o.attempt.job
+	r := wire.NewReader(m.Body)
 	how := modes{transport.Mode(r.U8()), transport.Mode(r.U8())}
 	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
 		return transport.Invalid
@@ -256,9 +256,9 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 // slowMember returns the rank of the one member of the operation's group whose own
 // network is its limit, or -1. If there are several, none is better placed to help.
 func (o *Op) slowMember() int {
-	j, slow := o.step.job, -1
+	j, slow := o.attempt.job, -1
 	for rank := range j.sites {
-		if !j.engine.transport.Access.Table.Lag(j.Member(o.name.group, rank)).Choked {
+		if !j.host.access.Table.Lag(j.placement.Host(o.name.Group, rank)).Choked {
 			continue
 		}
 		if slow >= 0 {
@@ -270,9 +270,9 @@ func (o *Op) slowMember() int {
 }
 
 // ringOrder is the same for all of a step's slices.
-func (s *Step) ringOrder() []int {
-	if s.ring == nil {
-		s.ring = s.job.scheduler.Ring(s.job.planned && s.job.engine.transport.Multipath())
+func (a *Attempt) ringOrder() []int {
+	if a.ring == nil {
+		a.ring = a.job.scheduler.Ring(a.job.planned && a.job.host.sender.Multipath())
 	}
-	return s.ring
+	return a.ring
 }

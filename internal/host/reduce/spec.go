@@ -1,9 +1,11 @@
-package collective
+package reduce
 
 import (
 	"fmt"
 	"sort"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/host/codec/quantize"
 	"github.com/braid-net/braid/internal/host/tensor"
@@ -222,6 +224,9 @@ func (s Spec) cut(ranks, sliceSize int) []slice {
 	}
 	return all
 }
+
+// Hash is the same for two specs only if they are.
+func (s Spec) Hash() uint64 { return xxh3.Hash(s.append(nil)) }
 
 // DefaultSliceSize makes each slice one chunk.
 const DefaultSliceSize = wire.ChunkSize

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"time"
@@ -15,36 +15,36 @@ const lastStretch = 300 * time.Millisecond
 const largeMemory = 4
 
 // noteSurge tells the transport, once, that the step has grown large enough to fill the links for a while.
-func (s *Step) noteSurge(now time.Time) {
-	if !s.large && !s.atTail() {
-		s.large, s.job.largeUntil = true, s.number+largeMemory
-		s.job.engine.transport.Surge(now.Add(tableLag))
+func (a *Attempt) noteSurge(now time.Time) {
+	if !a.large && !a.atTail() {
+		a.large, a.job.largeUntil = true, a.step+largeMemory
+		a.job.host.sender.Surge(now.Add(TableLag))
 	}
 }
 
 // headStart returns by how much a slice that gets its trees now goes ahead of others, for each edge that it has yet to cross.
 // The last chunks on a link are then those that go no further. In mid-step that order would let the branches of a tree drift apart.
-func (s *Step) headStart(now time.Time, how modes) time.Duration {
-	if how.spread != transport.Edge || !s.sealed || !s.takesAtMost(s.treeless, lastStretch) {
+func (a *Attempt) headStart(now time.Time, how modes) time.Duration {
+	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch) {
 		return 0
 	}
-	_, latency := s.job.scheduler.Pace(now)
+	_, latency := a.job.scheduler.Pace(now)
 	return latency
 }
 
 // atTail reports whether a lost packet's round trip would now delay the step: what is
 // left is no more than the last window, and the time that it takes to cross its trees.
-func (s *Step) atTail() bool {
-	_, latency := s.job.scheduler.Pace(s.job.now)
-	return s.endsWithin(3*latency + lookahead)
+func (a *Attempt) atTail() bool {
+	_, latency := a.job.scheduler.Pace(a.now)
+	return a.endsWithin(3*latency + lookahead)
 }
 
 // endsWithin reports whether the links can bring this host's missing results in that time.
-func (s *Step) endsWithin(span time.Duration) bool { return s.takesAtMost(s.missing, span) }
+func (a *Attempt) endsWithin(span time.Duration) bool { return a.takesAtMost(a.missing, span) }
 
 // takesAtMost reports whether the links can do some of this host's work in that time.
-func (s *Step) takesAtMost(work int, span time.Duration) bool {
-	j := s.job
-	rate, _ := j.scheduler.Pace(j.now)
-	return float64(j.travelling(work)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+func (a *Attempt) takesAtMost(work int, span time.Duration) bool {
+	j := a.job
+	rate, _ := j.scheduler.Pace(a.now)
+	return float64(j.travelling(work)) <= rate*span.Seconds()/float64(len(j.placement.Hosts[j.rank]))
 }

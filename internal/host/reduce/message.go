@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"encoding/binary"
@@ -13,42 +13,43 @@ const (
 	kindAssign             // leader to member: two transport modes, then the trees of the slices from this one on
 	kindPartial            // up a tree: the sum of the ranks named
 	kindResult             // down a tree
-	kindHeard              // from a closed job: have you heard the outcomes before this step? See debt.go
+	KindHeard              // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
 	kindOpening            // leader to member: how to begin the group's next step. See opening.go
 
 	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46
 )
 
-// opName names an operation within a job.
-type opName struct {
-	view, step   uint64
-	group, index uint32
+// Name names an operation within a job.
+type Name struct {
+	View, Step   uint64
+	Group, Index uint32
 }
 
-// message is the one layout that all kinds share. Each carries the whole spec,
+// Message is the one layout that all kinds share. Each carries the whole spec,
 // so that a disagreement is found by whichever arrives first.
-type message struct {
-	kind uint8
-	job  uint64
-	opName
+type Message struct {
+	Kind uint8
+	Job  uint64
+	Name
 	spec       Spec
 	past       uint32 // a hash of the specs of the group's earlier operations in the step
 	slice      uint32
 	trees      uint32       // a hash of the slice's trees, as the sender has them
 	ranks      mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
 	overloaded bool         // the sender is, or has heard as a leader that a member is: see overload.go
-	body       []byte       // of a partial sum or a result: a chunk of package codec
+	Body       []byte       // of a partial sum or a result: a chunk of package codec
 
 	from  int         // rank; not on the wire
-	frame *wire.Frame // that holds body
+	Frame *wire.Frame // that holds Body
 }
 
-func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
+// AppendHead encodes all but the body.
+func (m *Message) AppendHead(b []byte, p wire.Protocol) []byte {
 	be := binary.BigEndian
 	b, draft := p.Begin(b)
-	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
-	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
+	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.Kind), m.Job), m.View), m.Step)
+	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.Group), m.Index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.past), m.slice), m.trees), uint32(m.ranks))
 	return draft.End(wire.AppendBool(b, m.overloaded))
 }
@@ -57,14 +58,15 @@ func (s Spec) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(wire.AppendBool(append(b, byte(s.Kind), byte(s.Type)), s.Average), s.Root), uint64(s.Size))
 }
 
-func decodeMessage(payload []byte) (message, error) {
+// Decode reads a message, whose body stays in payload.
+func Decode(payload []byte) (Message, error) {
 	r := wire.NewReader(payload)
 	outside := r.Enter()
-	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
+	m := Message{Kind: r.U8(), Job: r.U64(), Name: Name{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec: Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
 		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
-	m.body = r.Rest()
-	r.Require(m.kind >= kindBegun && m.kind <= kindOpening && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	m.Body = r.Rest()
+	r.Require(m.Kind >= kindBegun && m.Kind <= kindOpening && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"math"
@@ -8,15 +8,15 @@ import (
 // MaxWeight bounds a site's weight, so that the total is exact in float32.
 const MaxWeight = math.MaxUint16
 
-// weights says how many times each site counts in an average. They are in their
+// Weights says how many times each site counts in an average. They are in their
 // lowest terms, so equal weights are all 1 and cost neither time nor a rounding.
-type weights struct {
+type Weights struct {
 	byRank []int
 	total  int
 }
 
-func newWeights(given []int, ranks int) weights {
-	w := weights{byRank: slices.Repeat([]int{1}, ranks)}
+func newWeights(given []int, ranks int) Weights {
+	w := Weights{byRank: slices.Repeat([]int{1}, ranks)}
 	copy(w.byRank, given)
 	common := 0
 	for _, weight := range w.byRank {
@@ -40,7 +40,7 @@ func greatestCommonDivisor(a, b int) int {
 // not, so the bits would depend on where the root is. In a reproducible job, whose trees are stars, the root applies every weight.
 // So do the roots of a sum that is added everywhere.
 func (o *Op) weigh(t *Task, atRoot bool) {
-	j := o.step.job
+	j := o.attempt.job
 	atRootOnly := j.cfg.Reproducible || o.addedEverywhere()
 	if !o.spec.Average || (atRootOnly && len(t.inputs) == 0 && !atRoot) {
 		return

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"maps"
@@ -34,11 +34,11 @@ type carried struct {
 
 // takeResidual returns the operation's residual, or nil if it has no use for one.
 func (o *Op) takeResidual() *residual {
-	j := o.step.job
+	j := o.attempt.job
 	if !j.cfg.ErrorFeedback || !o.spec.reduces() || !o.codec().Lossy() {
 		return nil
 	}
-	name := residualName{o.name.group, o.name.index, o.spec}
+	name := residualName{o.name.Group, o.name.Index, o.spec}
 	r := j.residuals[name]
 	if r == nil {
 		r = new(residual)
@@ -83,14 +83,14 @@ func (t *Task) sealResidual() {
 }
 
 // advanceResiduals is for a step that has committed.
-func (s *Step) advanceResiduals() {
-	for _, r := range s.job.residuals {
+func (a *Attempt) advanceResiduals() {
+	for _, r := range a.job.residuals {
 		r.unused++
 	}
-	for _, o := range s.ops {
+	for _, o := range a.ops {
 		if r := o.residual; r != nil {
 			r.committed, r.next, r.unused = r.next, r.committed, 0
 		}
 	}
-	maps.DeleteFunc(s.job.residuals, func(_ residualName, r *residual) bool { return r.unused > residualLife })
+	maps.DeleteFunc(a.job.residuals, func(_ residualName, r *residual) bool { return r.unused > residualLife })
 }

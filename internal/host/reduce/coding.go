@@ -1,11 +1,10 @@
-package collective
+package reduce
 
 import (
 	"fmt"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
-	"github.com/braid-net/braid/internal/host/commit"
 )
 
 // leastRounded is the smallest operation that a lossy codec rounds. Anything less is
@@ -14,7 +13,7 @@ const leastRounded = 4 << 10
 
 // codec returns the codec of the operation, which is the same at every member.
 func (o *Op) codec() codec.Codec {
-	j := o.step.job
+	j := o.attempt.job
 	switch {
 	case len(j.sites) == 1:
 		return codec.Raw
@@ -26,11 +25,11 @@ func (o *Op) codec() codec.Codec {
 
 // coding says how this host is to treat a slice now.
 func (o *Op) coding(now time.Time, i int) codec.Slice {
-	s := codec.Slice{Number: i, Type: o.spec.Type, Codec: o.codec()}
-	if !s.Codec.Lossy() && now.Before(o.step.job.rawUntil) {
-		s.Codec = codec.Raw
+	how := codec.Slice{Number: i, Type: o.spec.Type, Codec: o.codec()}
+	if !how.Codec.Lossy() && now.Before(o.attempt.job.rawUntil) {
+		how.Codec = codec.Raw
 	}
-	return s
+	return how
 }
 
 // shrinkage is how much the job's recent chunks have shrunk. The planner's rates are
@@ -68,16 +67,16 @@ func (j *Job) travelling(bytes int) int {
 // the one that sent the chunk at fault, or this one. A chunk that was sound on leaving its
 // sender may still have been damaged here, so the reason names both.
 func (o *Op) damaged(now time.Time, rank, slice int, err error) {
-	j := o.step.job
+	j := o.attempt.job
 	host := func(rank int) string {
-		h := j.Member(o.name.group, rank)
-		return fmt.Sprintf("%s/%d", j.engine.names[h.Site], h.ID)
+		h := j.placement.Host(o.name.Group, rank)
+		return fmt.Sprintf("%s/%d", j.host.names[h.Site], h.ID)
 	}
 	where := "at host " + host(j.rank)
 	if rank != j.rank {
 		where = fmt.Sprintf("from host %s to %s", host(rank), host(j.rank))
 	}
-	o.step.spoilt = true
-	o.step.fault(now, rank, commit.Diverged, fmt.Sprintf("the check of the sum failed %s: %v (slice %d of operation %d of group %d)",
-		where, err, slice, o.name.index, o.name.group))
+	o.attempt.spoilt = true
+	o.attempt.diverge(now, rank, fmt.Sprintf("the check of the sum failed %s: %v (slice %d of operation %d of group %d)",
+		where, err, slice, o.name.Index, o.name.Group))
 }

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"testing"
@@ -23,9 +23,9 @@ func TestOnlyASealedStepsLastSlicesGoByTheirHops(t *testing.T) {
 		{"a ring", modes{}, true, 1e3, false},
 	} {
 		o, _ := holder()
-		s := o.step
-		s.sealed, s.treeless, s.job.now = c.sealed, c.treeless, time.Unix(1, 0)
-		perHop := s.headStart(s.job.now, c.how)
+		a := o.attempt
+		a.sealed, a.treeless, a.now = c.sealed, c.treeless, time.Unix(1, 0)
+		perHop := a.headStart(a.now, c.how)
 		older := &slice{size: 1, trees: schedule.Star(1, 4), perHop: perHop}
 		deeper := &slice{size: 1, trees: schedule.Chain(3, []int{0, 1, 2, 3}), perHop: perHop, priority: 1}
 		if byHops := deeper.sendingUp(0).Priority < older.sendingUp(0).Priority; byHops != c.byHops {

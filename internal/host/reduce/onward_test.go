@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"math/rand/v2"
@@ -14,8 +14,8 @@ import (
 // holder returns an operation at rank 0 of four, on equal and idle links, and the table of those.
 func holder() (*Op, mesh.Table) {
 	t := transport.New(transport.Config{Hosts: []int{1, 1, 1, 1}, Relays: []uint8{0}, Credentials: badge.Of(mesh.Host{}), Rand: rand.New(rand.NewPCG(1, 1))}, time.Time{})
-	j := &Job{engine: &Engine{transport: t}}
-	j.setMembers([][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}, {{Site: 3}}}, nil)
+	j := NewHost(t, t.Access, new(mesh.Numbering)).NewJob(1, Config{})
+	j.SetMembers(mesh.NewPlacement([][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}, {{Site: 3}}}, nil), nil)
 	for from := range t.Access.Table {
 		row := &t.Access.Table[from]
 		row.Age = 0
@@ -23,7 +23,7 @@ func holder() (*Op, mesh.Table) {
 			row.Links[to] = mesh.Link{Up: from != to, Capacity: 1e6, RTT: 50 * time.Millisecond}
 		}
 	}
-	return &Op{step: &Step{job: j}}, t.Access.Table
+	return &Op{attempt: &Attempt{job: j}}, t.Access.Table
 }
 
 func TestAResultLeavesItsTreeOnlyForARealGain(t *testing.T) {

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ type slice struct {
 	trees    *schedule.Trees // nil until assigned
 	modes    modes
 	priority int64
-	perHop   time.Duration // see Step.headStart
+	perHop   time.Duration // see Attempt.headStart
 	onward   mesh.SiteSet  // this member, and those that it is to pass the result on to
 	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []arrival     // by sender, until summed
@@ -42,7 +42,7 @@ type arrival struct {
 	frame *wire.Frame
 }
 
-func (m *message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.body, m.frame} }
+func (m *Message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.Body, m.Frame} }
 
 func (sl *slice) release() {
 	for _, in := range sl.partials {
@@ -64,21 +64,21 @@ const spreadLater = time.Second
 const unreadyWeight = 0.6
 
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
-func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
+func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {
 	sl := &o.slices[m.slice]
 	switch {
-	case len(m.body) > codec.MaxHead+sl.size, m.kind == kindPartial && !o.spec.reduces(),
-		m.kind == kindResult && !(o.spec.spreads() && sl.isFor(o.step.job.rank)):
+	case len(m.Body) > codec.MaxHead+sl.size, m.Kind == kindPartial && !o.spec.reduces(),
+		m.Kind == kindResult && !(o.spec.spreads() && sl.isFor(o.attempt.job.rank)):
 		return transport.Invalid
-	case m.kind == kindResult && (sl.finished || sl.result != nil):
+	case m.Kind == kindResult && (sl.finished || sl.result != nil):
 		return transport.Repeated
-	case m.kind == kindResult:
+	case m.Kind == kindResult:
 		sl.result = new(m.arrival())
 	case sl.summed || (sl.partials != nil && sl.partials[m.from].frame != nil):
 		return transport.Repeated
 	default:
 		if sl.partials == nil {
-			sl.partials = make([]arrival, len(o.step.job.sites))
+			sl.partials = make([]arrival, len(o.attempt.job.sites))
 		}
 		sl.partials[m.from] = m.arrival()
 	}
@@ -88,21 +88,21 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 
 // setTrees gives a slice its trees, and counts the chunks that this member now owes.
 func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
-	s, j, sl := o.step, o.step.job, &o.slices[i]
-	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)+int64(o.deferral(now, sl))
+	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
+	sl.trees, sl.modes, sl.priority = t, how, j.host.age(now)+int64(o.deferral(now, sl))
 	sl.onward = cmp.Or(sl.only, mesh.Below(len(j.sites))) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
 	if how.spread == transport.Edge {
 		sl.expected = int(math.Ceil(unreadyWeight * float64(sl.expected)))
 	}
-	s.treeless -= o.spec.work(sl.size)
-	sl.perHop = s.headStart(now, how)
+	a.treeless -= o.spec.work(sl.size)
+	sl.perHop = a.headStart(now, how)
 	if o.spec.reduces() && t.Root != j.rank {
-		*s.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
+		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
 	for rank, site := range j.sites {
 		if o.spec.spreads() && sl.isFor(rank) && t.SpreadsTo(j.rank, rank) {
-			*s.backlog(site, how.spread) += uint64(sl.expected)
+			*a.backlog(site, how.spread) += uint64(sl.expected)
 		}
 	}
 	if !o.spec.reduces() && t.Root == j.rank {
@@ -118,7 +118,7 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 
 // result returns where in dst a slice's result belongs.
 func (o *Op) result(i int) (offset int, result []byte) {
-	j, sl := o.step.job, &o.slices[i]
+	j, sl := o.attempt.job, &o.slices[i]
 	offset = sl.offset
 	if !o.spec.spreads() {
 		offset -= o.spec.part(j.rank, len(j.sites))
@@ -130,7 +130,7 @@ func (o *Op) result(i int) (offset int, result []byte) {
 func (o *Op) originate(now time.Time, i int) {
 	sl, t := &o.slices[i], o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
 	sl.finished = true
-	if sl.isFor(o.step.job.rank) {
+	if sl.isFor(o.attempt.job.rank) {
 		_, t.dst = o.result(i)
 	}
 	t.read(sl.source, sl.size)
@@ -154,7 +154,7 @@ func (o *Op) advance(now time.Time, i int) {
 
 // takeResult has a result decoded into dst and passed on. It takes over the frame.
 func (o *Op) takeResult(now time.Time, i int, in *arrival) {
-	j, sl := o.step.job, &o.slices[i]
+	j, sl := o.attempt.job, &o.slices[i]
 	strangers := in.ranks &^ sl.onward
 	if in.trees != sl.trees.Hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
 		o.broken(now, in.from, i, "a result came by another tree")
@@ -171,7 +171,7 @@ func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 // sum has this member's input added to its children's, once they have all come. The
 // order is always that of the ranks, whatever the order of arrival.
 func (o *Op) sum(now time.Time, i int) {
-	j, sl := o.step.job, &o.slices[i]
+	j, sl := o.attempt.job, &o.slices[i]
 	var room [mesh.MaxSites]int
 	children, ranks, ready := o.children(now, i, room[:0])
 	if !ready {
@@ -210,14 +210,14 @@ func (o *Op) makeTotal(t *Task, i int) {
 		t.run = (*Task).addTotal
 	}
 	if o.spec.Average {
-		t.divisor = o.step.job.weights.total
+		t.divisor = o.attempt.job.weights.total
 	}
 }
 
 // children appends this member's children in a slice's tree, if all their partial
 // sums have come, and returns whose inputs the sum will then hold.
 func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
-	j, sl := o.step.job, &o.slices[i]
+	j, sl := o.attempt.job, &o.slices[i]
 	ranks = mesh.SetOf(mesh.Site(j.rank))
 	for rank := range j.sites {
 		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
@@ -242,32 +242,32 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 	if o.spec.spreads() && !o.addedEverywhere() {
 		o.passOn(now, i, out)
 	}
-	if o.slices[i].isFor(o.step.job.rank) {
-		o.recordResult(i, out.Hash)
+	if o.slices[i].isFor(o.attempt.job.rank) {
+		o.recordResult(now, i, out.Hash)
 	}
 }
 
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
-	s, j, sl := o.step, o.step.job, &o.slices[i]
+	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
 	j.shrinkage.note(sl.size, out.size())
 	onward, down := o.divide(sl), o.chunk(kindResult, i)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
-			*s.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
 		}
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
 			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
+			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
-				s.unheard += sent.work
+				a.unheard += sent.work
 			}
 		}
 	}
 }
 
-func (o *Op) chunk(kind uint8, i int) message {
+func (o *Op) chunk(kind uint8, i int) Message {
 	m := o.message(kind, i)
 	m.trees = o.slices[i].trees.Hash
 	return m

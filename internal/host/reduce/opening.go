@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ func (j *Job) usesOpenings() bool { return j.cfg.Schedule == Auto && len(j.sites
 
 // open gives trees to as many of a new operation's slices as need no word from the leader.
 func (o *Op) open(now time.Time) {
-	j := o.step.job
+	j := o.attempt.job
 	if o.direct {
 		var stars [mesh.MaxSites]*schedule.Trees
 		routed, _ := j.modes()
@@ -60,7 +60,7 @@ func (o *Op) open(now time.Time) {
 	agreed, g := o.opening(), o.strand()
 	for ; o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && o.assigned < len(o.slices); o.assigned++ {
 		size := o.slices[o.assigned].size
-		at := g.covered + phased(o.name.group, size)
+		at := g.covered + phased(o.name.Group, size)
 		if at >= agreed.Bytes {
 			g.covered = agreed.Bytes
 			break
@@ -76,21 +76,21 @@ func phased(group uint32, whole int) int {
 	return int(uint16(group*golden)) * whole >> 16
 }
 
-func (o *Op) strand() *strand { return o.step.groups[o.name.group] }
+func (o *Op) strand() *strand { return o.attempt.groups[o.name.Group] }
 
 // opening returns the group's, or until a step of this view has brought one, one that is little on any links.
 // Nobody knows how many groups there are, but the shares of a thousand add up to only seven times the first's.
 func (o *Op) opening() schedule.Opening {
-	if agreed := o.step.job.openings[o.name.group]; agreed.view == o.name.view {
+	if agreed := o.attempt.job.openings[o.name.Group]; agreed.view == o.name.View {
 		return agreed.Opening
 	}
-	return schedule.Opening{Direct: littleBytes / 2 / (int(o.name.group) + 1)}
+	return schedule.Opening{Direct: littleBytes / 2 / (int(o.name.Group) + 1)}
 }
 
 // takePlace decides whether a new operation goes direct. That follows from the group's earlier operations in the step,
 // so its messages name those too.
 func (o *Op) takePlace() {
-	s, j, g := o.step, o.step.job, o.strand()
+	a, j, g := o.attempt, o.attempt.job, o.strand()
 	o.past = g.past
 	g.past = uint32(xxh3.HashSeed(o.spec.append(nil), uint64(g.past)))
 	onLink := o.spec.Size
@@ -103,8 +103,8 @@ func (o *Op) takePlace() {
 		g.direct += onLink
 	}
 	o.direct = o.direct || o.spec.pairwise()
-	if o.name.index == 0 && j.usesOpenings() {
-		s.unopened++
+	if o.name.Index == 0 && j.usesOpenings() {
+		a.unopened++
 	}
 }
 
@@ -114,16 +114,16 @@ func (o *Op) addedEverywhere() bool { return o.direct && o.spec.reduces() && o.s
 
 // offerOpening sends the members of a leader's group their share of the site's.
 func (o *Op) offerOpening(now time.Time) {
-	s, j := o.step, o.step.job
-	hosts := len(slices.MinFunc(j.cfg.Hosts, func(a, b []mesh.Host) int { return len(a) - len(b) }))
-	whole, groups, slow := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, s.number < j.largeUntil), s.likelyGroups(), o.slowMember()
+	a, j := o.attempt, o.attempt.job
+	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
+	whole, groups, slow := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups(), o.slowMember()
 	share := &schedule.Opening{Direct: whole.Direct / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
 	if slow >= 0 {
 		share.Direct = 0
 	}
 	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
 	for i := range count {
-		share.Trees = append(share.Trees, whole.Trees[(i*len(whole.Trees)+phased(o.name.group, len(whole.Trees)))/count].Sparing(slow))
+		share.Trees = append(share.Trees, whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count].Sparing(slow))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)
@@ -131,37 +131,37 @@ func (o *Op) offerOpening(now time.Time) {
 }
 
 // likelyGroups returns how many may share the links in a step. A step of one group says nothing of the next.
-func (s *Step) likelyGroups() int {
-	j, hosts := s.job, len(s.job.dealtTo(0))
-	j.mostGroups = max(j.mostGroups, len(s.groups), len(j.groups))
+func (a *Attempt) likelyGroups() int {
+	j, hosts := a.job, len(a.job.placement.Dealt[0])
+	j.mostGroups = max(j.mostGroups, len(a.groups))
 	return cmp.Or(j.cfg.Groups, hosts*j.mostGroups)
 }
 
-func (o *Op) takeOpening(m message) transport.Verdict {
-	r, g := wire.NewReader(m.body), o.strand()
-	next := schedule.ReadOpening(&r, len(o.step.job.sites))
+func (o *Op) takeOpening(m Message) transport.Verdict {
+	r, g := wire.NewReader(m.Body), o.strand()
+	next := schedule.ReadOpening(&r, len(o.attempt.job.sites))
 	switch {
-	case next == nil || m.from != 0 || o.name.index != 0 || !o.step.job.usesOpenings():
+	case next == nil || m.from != 0 || o.name.Index != 0 || !o.attempt.job.usesOpenings():
 		return transport.Invalid
 	case g.next != nil:
 		return transport.Repeated
 	}
-	o.holdOpening(next, m.body)
+	o.holdOpening(next, m.Body)
 	return transport.Used
 }
 
 // holdOpening keeps the next one until the step ends. The commit compares it, as it does results.
 func (o *Op) holdOpening(next *schedule.Opening, encoded []byte) {
 	o.strand().next = next
-	o.step.unopened--
-	addHash(&o.step.digest, xxh3.Hash128(encoded))
+	o.attempt.unopened--
+	addHash(&o.attempt.digest, xxh3.Hash128(encoded))
 }
 
 // adoptOpenings is for a step that has committed.
-func (s *Step) adoptOpenings() {
-	for group, g := range s.groups {
+func (a *Attempt) adoptOpenings() {
+	for group, g := range a.groups {
 		if g.next != nil {
-			s.job.openings[group] = opening{*g.next, s.view}
+			a.job.openings[group] = opening{*g.next, a.view}
 		}
 	}
 }

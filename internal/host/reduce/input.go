@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"errors"
@@ -22,17 +22,19 @@ const (
 
 var errInputChanged = errors.New("src changed after the call")
 
-// input is an operation's src, and what it was when first read. Tasks may share it.
-type input struct {
+// Input is an operation's src, and what it was when first read. Tasks and attempts may share it.
+type Input struct {
 	src    []byte
 	hashes []atomic.Uint64 // by block; 0 until some task has read it
 }
 
+// NewInput borrows src.
+func NewInput(src []byte) *Input {
+	return &Input{src, make([]atomic.Uint64, (len(src)+inputBlock-1)/inputBlock)}
+}
+
 // takeInput hashes an input of one block at once, and has a larger one hashed before any of it is summed.
 func (o *Op) takeInput() {
-	if o.input == nil {
-		o.input = &input{o.src, make([]atomic.Uint64, (len(o.src)+inputBlock-1)/inputBlock)}
-	}
 	in := o.input
 	if len(in.src) <= inputBlock {
 		in.holds(0, len(in.src))
@@ -44,7 +46,7 @@ func (o *Op) takeInput() {
 }
 
 // holds reports whether the blocks that a range touches are as they were when it was first asked.
-func (in *input) holds(offset, size int) bool {
+func (in *Input) holds(offset, size int) bool {
 	same := true
 	for at := offset / inputBlock * inputBlock; at < min(offset+size, len(in.src)); at += inputBlock {
 		hash := xxh3.Hash(in.src[at:min(at+inputBlock, len(in.src))]) | 1

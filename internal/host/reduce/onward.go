@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"math"
@@ -25,7 +25,7 @@ const (
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
 func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
-	j, n := o.step.job, len(o.step.job.sites)
+	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
 	toll, slow := j.toll(sl), o.slowMember()
 	var arrival [mesh.MaxSites]float64
@@ -35,7 +35,7 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	}
 	arrival[j.rank] = 0
 	for newest := j.rank; others != 0; {
-		soonest, draining := -1, j.engine.transport.Access.Table[j.sites[newest]].Draining()
+		soonest, draining := -1, j.host.access.Table[j.sites[newest]].Draining()
 		for rank := range n {
 			if !others.Has(mesh.Site(rank)) {
 				continue
@@ -43,7 +43,7 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			switch {
 			case planned:
-			case newest == j.rank && toll == usualToll && j.engine.transport.Idle(j.sites[rank]):
+			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:
 				at += toll + draining
@@ -76,14 +76,14 @@ func (j *Job) toll(sl *slice) float64 {
 
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
 func (j *Job) crossing(ready float64, from, to int) float64 {
-	table, a, b := j.engine.transport.Access.Table, j.sites[from], j.sites[to]
+	table, a, b := j.host.access.Table, j.sites[from], j.sites[to]
 	l := &table[a].Links[b]
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
 	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
 	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll { // most of that is not ready, and this chunk is
-		backlog = j.engine.transport.Wait(b).Seconds()
+		backlog = j.host.sender.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
 }

@@ -1,4 +1,4 @@
-package collective
+package reduce
 
 import (
 	"bytes"

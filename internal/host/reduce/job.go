@@ -1,0 +1,97 @@
+package reduce
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/schedule"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Schedule says how a job's slices get their trees.
+type Schedule uint8
+
+// Auto uses stars for little work and the controller's trees for more.
+const (
+	Auto Schedule = iota
+	Ring
+	Trees
+)
+
+// Config must be the same at every member.
+type Config struct {
+	Schedule      Schedule
+	Reproducible  bool
+	Codec         codec.Codec
+	ErrorFeedback bool
+	SliceSize     int // a multiple of 64, at most DefaultSliceSize
+	Groups        int // if not zero, how many the job has
+}
+
+// Job is what one host's attempts at a job's steps share.
+type Job struct {
+	host *Host
+	id   uint64
+	cfg  Config
+
+	placement mesh.Placement
+	sites     []mesh.Site // by rank
+	set       mesh.SiteSet
+	rank      int
+	weights   Weights
+
+	scheduler *schedule.Scheduler
+	planned   bool // a controller has been alive since the job began
+	turn      int  // the root of the next slice of a ring
+
+	openings   map[uint32]opening // by group
+	largeUntil uint64             // the steps before this offer openings for a large one
+	mostGroups int                // that this host has had
+
+	shrinkage        shrinkage
+	rawUntil         time.Time // see overload.go
+	overloadReported time.Time
+	residuals        map[residualName]*residual
+
+	chunks uint16 // that this host has sent, and results that it has had
+}
+
+// NewJob returns a job that needs SetMembers. Its messages carry id.
+func (h *Host) NewJob(id uint64, cfg Config) *Job {
+	return &Job{host: h, id: id, cfg: cfg, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
+}
+
+// SetMembers says whom the next attempts are among, this host's site included. Weights are by rank, or nil for equal ones.
+func (j *Job) SetMembers(p mesh.Placement, weights []int) {
+	j.placement, j.sites = p, p.Sites()
+	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.host.sender.Self().Site)
+	j.weights = newWeights(weights, len(j.sites))
+	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
+	j.DropResiduals()
+	j.scheduler = schedule.New(j.host.access, j.sites)
+}
+
+// Weights returns those of the members.
+func (j *Job) Weights() Weights { return j.weights }
+
+// DropResiduals frees what error feedback has kept.
+func (j *Job) DropResiduals() { clear(j.residuals) }
+
+// ExpectGroups says that this host has at least so many.
+func (j *Job) ExpectGroups(count int) { j.mostGroups = max(j.mostGroups, count) }
+
+// NotePlan looks for a live controller, whose routes are used from then on.
+func (j *Job) NotePlan(now time.Time) { j.planned = j.planned || j.host.access.Plan.Live(now) }
+
+// Admit reports whether a message is between two members of its group, and if so readies it for Op.Deliver.
+func (j *Job) Admit(now time.Time, from mesh.Host, m *Message) bool {
+	m.from = slices.Index(j.sites, from.Site)
+	if m.from < 0 || m.from == j.rank || from != j.placement.Host(m.Group, m.from) || j.host.sender.Self() != j.placement.Host(m.Group, j.rank) {
+		return false
+	}
+	if m.overloaded {
+		j.spareUntil(now.Add(rawHold))
+	}
+	return true
+}

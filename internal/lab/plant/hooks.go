@@ -112,15 +112,15 @@ var hooks = []hook{
 			p.data = nil
 		}
 		`},
-	{file: "host/transport/peer.go", at: "alive := echo == p.challenge", before: `if plant.On(plant.YoungerStops) && p.isFormer(pkt.From) && dismissed == 0 {
-			t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, 0, false, p.incarnation))
+	{file: "host/peers/peer.go", at: "alive := echo == p.challenge", before: `if plant.On(plant.YoungerStops) && p.isFormer(pkt.From) && dismissed == 0 {
+			d.carrier.PostSigned(now, p, wire.Everyone, d.writeHello(now, p, 0, false, p.incarnation))
 		}
 		`},
 	{file: "proto/wire/packet.go", at: "p.Payload = body[packetHeader+NonceSize:]", after: `
 		if plant.On(plant.UncheckedBitFlip) && f.Class() != Control && p.Number%7 == 0 {
 			body[len(body)-1] ^= 0x10
 		}`},
-	{file: "relay/relay.go", at: "f.Advance()", before: `if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+	{file: "relay/forwarder.go", at: "f.Advance()", before: `if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && fw.stats.Delivered%7 == 0 {
 			f.B[len(f.B)-1] ^= 0x10
 		}
 		`},

@@ -1,6 +1,6 @@
-// Package commit decides whether each step of a job commits or aborts, at every host together. A Member is one
-// host's part in that, and an Elastic is the same for a job whose members change. Both are state machines
-// that are handed time and messages, and keep nothing on disk.
+// Package commit decides whether each step of a job commits or aborts, at every host together. It has what the two kinds of
+// job share. Package fixed has one host's part in a job of fixed members, and package elastic the same for a job whose members
+// change. Neither imports the other. Both are state machines that are handed time and messages, and keep nothing on disk.
 //
 // # Guarantees
 //
@@ -21,26 +21,25 @@
 // a led ballot, so that all hosts give the same reason (fault.go). Nobody is told of a commit before two relays have noted it (notes.go).
 //
 // The ledger (ledger.go) sums up the decided steps. As none commits without every host, a host that lags can read all that
-// it missed from any later ledger, or from a will (will.go, untold.go), but for the reasons for many aborts (reasons.go).
+// it missed from any later ledger, or from a will (will.go), but for the reasons for many aborts (reasons.go).
 //
 // # A view
 //
-// A view names the incarnation of every host, and only those vote. No step's decree changes that. A host's views (views.go)
+// A view names the incarnation of every host, and only those vote. No step's decree changes that. A host's Views (views.go)
 // has the relays choose the next, which holds a settlement of the open step (settlement.go).
 //
-// An elastic job may go on without a site that is only late (grace.go), and begins to sum without a silent one before it is left out (trial.go).
-//
-// # The two kinds of job
+// # Messages
 //
 // Hosts talk to their delegate, and delegates to each other. All repeat their whole state, so loss, duplication and reordering need no other care.
 //
-//	                   fixed                                   elastic
-//	the host           Member (member.go, memory.go)           Elastic (elastic.go, record.go)
-//	its messages       neighbourhood (neighbours.go,           post (post.go, notice.go,
-//	                   message.go, gossip.go)                  brief.go, rivals.go)
-//	the open step      round (round.go, blame.go,              delegate, assembly, agenda
-//	                   verdict.go, refusal.go)
-//	who comes next     gathering (gathering.go, offer.go)      agenda.go, chase.go, mending.go
-//	the next view      reformer (reform.go)                    regroup.go
-//	beginning, ending  gathering.go, closing.go                founding.go, revival.go, finish.go
+// # Files
+//
+//	what a caller gives and gets   config.go, fault.go, label.go, failure.go
+//	the open step                  stepstate.go, stage.go, paxos.go, notes.go
+//	the decided steps              ledger.go, reasons.go, will.go
+//	the view                       views.go, settlement.go
+//	signatures                     secret.go
+//	both kinds' messages           message.go, clash.go, hash.go
+//
+// Package model has the models for spin, and package committest the relays and samples that both kinds' tests use.
 package commit

@@ -25,13 +25,16 @@ CORES := $(shell env -u OMP_NUM_THREADS nproc)
 PYTEST_WORKERS ?= $(shell expr $(CORES) / 3)
 # How many suites run side by side. Each keeps about eight cores busy.
 SUITES ?= $(shell expr 1 + $(CORES) / 8)
-# What they need is made first, so that they start in the order given: the longest first.
+# They start in this order, each as soon as there is room: the longest first, and those on a real clock spread among the others.
+ALL_SUITES = python e2e-chaos unit-timeless race-sim unit-timed lint portable e2e-lab race-timeless race-timed
+TIMES = out/suites.txt
+# What they need is made first, or those that need little would take the free places.
 SET_UP = build test-deps venv venv-oldest
 SIDE_BY_SIDE = --no-print-directory --keep-going --jobs=$(SUITES) $(SET_UP:%=--old-file=%)
 # These packages' tests run in virtual time, so they can give way to those that watch a real clock.
 SIM = ./internal/lab/sim
 MODELS = ./internal/host/.../model
-TIMELESS = $(SIM) $(MODELS) ./internal/host/commit ./internal/host/commit/fixed ./internal/host/commit/elastic ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
+TIMELESS = . $(SIM) $(MODELS) ./internal/host/commit ./internal/host/commit/fixed ./internal/host/commit/elastic ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
 TIMED = $(filter-out $(shell go list $(TIMELESS)),$(shell go list ./...))
 
 .PHONY: help build dist image deploy-check demo example test unit unit-timeless unit-timed race race-timeless race-timed race-sim sim models corpus e2e e2e-chaos e2e-lab chaos audit soak racks python programs loops lint lint-go lint-python portable fuzz bench bench-torch bench-small bench-queued bench-site bench-gpu loss-curves diloco-curves peers chart venv venv-oldest pins test-deps bench-deps
@@ -61,9 +64,11 @@ example: build test-deps ## Train a transformer with HSDP across the lab while r
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/hsdp_in_lab.py
 
 test: $(SET_UP) ## Run every test and linter, installing what they need; this is what CI runs
-	@$(MAKE) $(SIDE_BY_SIDE) python unit-timeless unit lint portable
-	@$(MAKE) $(SIDE_BY_SIDE) e2e race-timeless
-	@$(MAKE) $(SIDE_BY_SIDE) race-timed race-sim
+	@mkdir -p $(dir $(TIMES)) && rm -f $(TIMES)
+	@scripts/timed.sh $(TIMES) all $(MAKE) $(SIDE_BY_SIDE) $(ALL_SUITES:%=suite-%); status=$$?; echo; cat $(TIMES); exit $$status
+
+suite-%:
+	@scripts/timed.sh $(TIMES) $* $(MAKE) --no-print-directory $(SET_UP:%=--old-file=%) $*
 
 unit: unit-timeless unit-timed ## Run the Go tests, the simulator and the model check among them
 
@@ -114,7 +119,7 @@ racks: build test-deps ## Train on six sites of 40 relays while a rack, relays a
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) e2e/racks/racks.py
 
 python: build test-deps venv-oldest ## Test the Python package
-	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile --durations 5
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 5
 
 programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/commit/fixed"
@@ -13,29 +14,30 @@ import (
 // Elastic is what a job has if its members can change. The job's sites, ranks and
 // trees are always those of the present members; this keeps them so.
 type Elastic struct {
+	*catchup.Replica
+	*catchup.Founders
+
 	job    *Job
 	ledger *elastic.Member
 	seen   membership
 	usable bool // this host is a member, and its cluster file names all the others
 
 	retired bool
-
-	founders founders
-
-	// current says that the caller's state is the job's after applied commits.
-	current bool
-	applied uint64
-	archive *archive // while a site is catching up
-	reserve *archive // see reserve.go
-	arrears arrears
 	late    lateness
-	owing   bool     // the last commit lacked a site that is owed its results
-	catchUp *catchUp // until this host is a member again
-	states  States   // that it has fetched, until the caller takes them
-	// leastState is the fewest commits that a state must include to be worth fetching.
-	leastState uint64
-	overruns   int // since it was last a member, or told
 }
+
+// States are the groups' states that a host has fetched.
+type States = catchup.States
+
+// follower implements catchup.Job.
+type follower struct{ *Job }
+
+func (j follower) Member() bool             { return j.elastic.seen.member }
+func (j follower) InStep() bool             { return j.step != nil }
+func (j follower) Knows(h mesh.Host) bool   { return j.engine.knows(h) }
+func (j follower) FallBehind(now time.Time) { j.elastic.fallBehind(now) }
+func (j follower) Notify()                  { j.Job.Notify() }
+func (j follower) Wake()                    { j.engine.transport.TickBy(j.now) }
 
 // membership is what an Elastic has last acted on.
 type membership struct {
@@ -57,7 +59,8 @@ func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 		}
 	}
 	ledger := elastic.New(settings, now)
-	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
+	replica := catchup.New(j.id, follower{j}, ledger, j.engine.transport, j.engine.transfers, &j.engine.names)
+	j.ledger, j.elastic = ledger, &Elastic{Replica: replica, Founders: catchup.NewFounders(replica), job: j, ledger: ledger}
 }
 
 func (j *Job) listedWeight() int {
@@ -70,29 +73,11 @@ func (j *Job) listedWeight() int {
 // Elastic returns nil unless the job has a MinSites.
 func (j *Job) Elastic() *Elastic { return j.elastic }
 
-// Founding tells this job from an earlier one of the same name.
-func (e *Elastic) Founding() uint64 { return e.ledger.Founding() }
-
 // Changes counts the changes of members that this host has heard of.
 func (e *Elastic) Changes() uint64 { return e.ledger.Changes() }
 
 // Team is the same at the hosts of a site that replay steps together.
 func (e *Elastic) Team() uint64 { return e.ledger.Team() }
-
-// Behind reports whether the caller must catch up before it begins a step.
-func (e *Elastic) Behind() bool { return !e.current || e.states != nil }
-
-// Applied returns how many commits the caller's state is to include.
-func (e *Elastic) Applied() uint64 { return e.applied }
-
-// Members returns the sites that the next step would run among.
-func (e *Elastic) Members() mesh.SiteSet {
-	var set mesh.SiteSet
-	for _, seat := range e.ledger.Seats() {
-		set = set.With(seat.Site())
-	}
-	return set
-}
 
 func (e *Elastic) membership() membership {
 	view, member := e.ledger.View()
@@ -102,20 +87,17 @@ func (e *Elastic) membership() membership {
 // follow acts on whatever the ledger has decided. That may lead it to decide more.
 func (e *Elastic) follow(now time.Time) {
 	e.noteGroups(e.job.groups)
-	if e.catchUp != nil {
-		e.noteGroups(e.catchUp.groups)
-	}
+	e.noteGroups(e.Fetching())
 	for again := true; again; again = e.seen != e.membership() {
-		if e.catchUp != nil {
-			e.catchUp.conclude() // first: the team may have ended just after all its hosts held a step
+		// First: the team may have ended just after all its hosts held a step.
+		if s := e.job.step; e.Conclude() && s != nil && s.replay != nil && s.voted {
+			s.end(committed)
 		}
 		if was := e.seen; was != e.membership() {
 			e.seen = e.membership()
 			e.followMembership(now, was)
 		}
-		if e.catchUp != nil {
-			e.catchUp.advance(now)
-		}
+		e.Advance(now)
 		e.serveLate(now)
 	}
 }
@@ -130,49 +112,65 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 	j, is := e.job, e.seen
 	j.endDecidedStep()
 	if is.exclusions != was.exclusions {
-		e.beginReserve(was)
+		e.BeginReserve(was.member)
 		e.fallBehind(now)
 	} else if is.lapse != was.lapse {
 		e.lapse(now)
 	}
 	if is.known && !was.known {
-		j.joined, e.current = true, is.member // a founder
+		j.joined = true
+		e.Begin(is.member)
 	}
 	if is.member && (!was.member || is.exclusions != was.exclusions) {
-		e.late.aborted, e.overruns = e.ledger.FirstStep(), 0
+		e.late.aborted = e.ledger.FirstStep()
 		if !e.late.behind {
 			j.next = e.ledger.FirstStep()
 		}
-		e.stopCatchingUp()
-		if !e.current || e.applied != e.ledger.Commits() { // it gave up just as it was seated
+		e.Seated()
+		if !e.IsAt(e.ledger.Commits()) { // it gave up just as it was seated
 			e.fallBehind(now)
 		}
 	}
 	if is.view != was.view || is.member != was.member {
 		e.reseat(now)
 	}
-	e.followKept()
-	e.followOwed()
-	e.followReserve()
+	e.FollowLedger()
 }
 
-func (e *Elastic) stopCatchingUp() {
-	if e.catchUp != nil {
-		e.catchUp.cancel()
-		e.catchUp = nil
+// CatchUp starts to fetch these groups' states, of which there must be some. A member
+// gives up its site's seat first: it can only be calling because it has lost its state.
+// If it has voted, nothing starts until it calls again after the step's end.
+func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
+	e.job.now = now
+	e.CloseReserve(groups)
+	if e.awaitsOutcome() {
+		e.dropState(now)
+	} else if !e.HasInHand(groups) {
+		e.fallBehind(now)
+		e.FetchState(groups)
 	}
+	e.job.settle(now)
+}
+
+// AskForSeat says that the caller has loaded the state that it fetched, as beginning a step does, and opens none.
+// It reports whether the members have committed the caller's next step already, and otherwise whether its seat is still to come.
+func (e *Elastic) AskForSeat(now time.Time) (missed, pending bool) {
+	e.job.now = now
+	if e.Replaying() {
+		e.ledger.Ready(now)
+		e.job.settle(now)
+	}
+	if !e.Replaying() {
+		return false, false
+	}
+	missed = e.ledger.Commits() > e.Applied()
+	return missed, !missed
 }
 
 // Withdraw gives up the site's seat, because the caller has lost its state. A vote that it has cast stands, and the step gets its true outcome.
 func (e *Elastic) Withdraw(now time.Time) {
-	e.job.now, e.states = now, nil
-	e.dropReserve()
-	if e.current { // an older state could lead it the same way again
-		e.leastState = max(e.leastState, e.applied)
-	}
-	if c := e.catchUp; c != nil && c.loaded && e.applied == c.commits { // the caller has no use for this one
-		e.leastState = max(e.leastState, e.ledger.Commits())
-	}
+	e.job.now = now
+	e.Lost()
 	if e.awaitsOutcome() {
 		e.dropState(now)
 	} else {
@@ -189,8 +187,7 @@ func (e *Elastic) awaitsOutcome() bool {
 
 // Retire withdraws and leaves, and reports true, unless this host awaits a verdict that the site's others may get without it.
 func (e *Elastic) Retire(now time.Time) bool {
-	s, c := e.job.step, e.catchUp
-	if (s != nil && s.voted) || (c != nil && c.offered && !c.loaded) || e.states != nil {
+	if s := e.job.step; (s != nil && s.voted) || e.Offered() {
 		return false
 	}
 	e.retired = true
@@ -203,9 +200,9 @@ func (e *Elastic) Retire(now time.Time) bool {
 func (e *Elastic) Retired() bool { return e.retired }
 
 func (e *Elastic) dropState(now time.Time) {
-	e.founders.others = 0
-	e.current, e.archive, e.late, e.arrears = false, nil, lateness{}, arrears{}
-	e.stopCatchingUp()
+	e.late = lateness{}
+	e.Exempt()
+	e.Drop()
 	e.ledger.Resign(now)
 }
 
@@ -274,22 +271,22 @@ func (e *Elastic) replay(now time.Time) *Step {
 			return s
 		}
 	}
-	if e.catchUp == nil || e.Behind() {
+	if !e.Replaying() {
 		return nil
 	}
 	e.ledger.Ready(now)
 	e.job.settle(now)
-	if e.catchUp == nil {
+	due := e.Due(now)
+	if due == nil {
 		return nil
 	}
-	return e.catchUp.nextStep(now)
+	s := newStep(e.job, 0, 0, now)
+	s.becomeReplay(now, due)
+	e.job.step = s
+	return s
 }
 
 // committed counts a step, whose results the caller is about to apply.
 func (e *Elastic) committed(s *Step) {
-	e.applied, e.owing = e.applied+1, e.owes()
-	if s.replay != nil {
-		e.keepReplayed(s)
-	}
-	e.keepResults(s)
+	e.Committed(s.head(), s.replay, s.copies, e.job.engine.leastResults)
 }

@@ -6,8 +6,8 @@
 // results it votes, and package commit decides the step (job.go). A job that has closed still tells its outcomes (debt.go).
 //
 // An elastic job's members change (elastic.go), and its open step is then run again
-// (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
-// catchup.go), and replays the steps that it missed (replay.go).
+// (rerun.go). A site that comes back fetches what the members keep for it (package
+// catchup), and replays the steps that it missed (replay.go, grace.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package collective
@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
@@ -56,7 +57,7 @@ type Engine struct {
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: catchup.LeastResults}
 	e.Host = reduce.NewHost(t, t.Access, &e.names)
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)

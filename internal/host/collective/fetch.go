@@ -3,17 +3,10 @@ package collective
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
-)
-
-// The kinds of blob, and what their numbers count.
-const (
-	blobResult    = iota + 1 // of one operation, in the step of that number
-	blobState                // a group's, after so many commits
-	blobResults              // all of a group's, in the last of so many commits
-	blobFirstHash            // of a group's state after the first commit
 )
 
 // Fetch asks a group's other members for the result of one of its operations in
@@ -29,7 +22,7 @@ func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *transfer.Do
 	if dst == nil {
 		dst = []byte{} // nil would take a result of any size
 	}
-	name := transfer.Name{Job: j.id, Kind: blobResult, Number: step, Group: group, Index: index}
+	name := transfer.Name{Job: j.id, Kind: catchup.BlobResult, Number: step, Group: group, Index: index}
 	// The next step waits for this host, so to give way to it would only delay it.
 	return j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return peers }, Dst: dst, Urgent: true, Ended: j.Notify})
 }
@@ -43,14 +36,14 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 	switch {
 	case j == nil:
 		return nil, false
-	case j.elastic != nil && name.Kind == blobFirstHash:
-		return j.elastic.findFirstHash(name)
+	case j.elastic != nil && name.Kind == catchup.BlobFirstHash:
+		return j.elastic.Founders.Find(name, j.step != nil && j.step.sealed)
 	case j.elastic != nil:
-		return j.elastic.find(name)
+		return j.elastic.Replica.Find(name)
 	case j.step != nil && j.step.number == name.Number: // the asker has heard of the commit first
 		return nil, true
 	// Only the last commit's buffers may be read. Earlier ones have been given back, and may have been unmapped.
-	case name.Kind != blobResult || j.last == nil || j.last.number != name.Number || !j.has(asker):
+	case name.Kind != catchup.BlobResult || j.last == nil || j.last.number != name.Number || !j.has(asker):
 		return nil, false
 	}
 	o := j.last.op(reduce.Name{Group: name.Group, Index: name.Index})

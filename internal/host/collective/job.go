@@ -351,8 +351,7 @@ func (j *Job) Close() {
 	j.last = nil
 	j.reduction.DropResiduals()
 	if j.elastic != nil {
-		j.elastic.dropReserve()
-		j.elastic.archive, j.elastic.catchUp, j.elastic.states, j.elastic.arrears = nil, nil, nil, arrears{}
+		j.elastic.Replica.Close()
 	}
 	j.dropEarly(func(reduce.Name) bool { return true })
 	e.transfers.Forget(j.id)

@@ -1,78 +1,25 @@
 package collective
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
-	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// replay holds, by group, the results of a step that committed without this site.
-// The caller runs the step as any other, and gets those; its own inputs are not read.
-// It commits once all the site's hosts have run it, and if one cannot they all fall behind.
-type replay map[uint32][]byte
+// A step that committed without this site is replayed. The caller runs it as any other, and gets the members' results;
+// its own inputs are not read. It commits once all the site's hosts have run it, and if one cannot they all fall behind.
 
 var committed = commit.Outcome{Committed: true}
 
-// nextStep returns the step that follows the caller's state, once its results have come.
-func (c *catchUp) nextStep(now time.Time) *Step {
-	if !c.unpack(now) {
-		return nil
-	}
-	j := c.elastic.job
-	s := newStep(j, 0, 0, now)
-	c.serve(now, s)
-	j.step = s
-	return s
-}
-
-// pastStep is one that the members have committed.
-type pastStep struct {
-	number  uint64
-	members mesh.SiteSet
-	labels  commit.Labels
-	replay  replay
-	fetched map[uint32][]byte // as they came
-}
-
-// unpack reports whether that step is due, and if so has read its results.
-func (c *catchUp) unpack(now time.Time) bool {
-	if c.due != nil || len(c.results) == 0 {
-		return c.due != nil
-	}
-	done, failed := c.results[0].result()
-	if failed {
-		c.giveUp(now)
-	}
-	if !done {
-		return false
-	}
-	s, size := &pastStep{replay: replay{}, fetched: map[uint32][]byte{}}, 1
-	for i, group := range c.groups {
-		s.fetched[group] = c.results[0][i].Take()
-		r := wire.NewReader(s.fetched[group])
-		s.number, s.members, s.labels = r.U64(), mesh.SiteSet(r.U32()), wire.Read[commit.Labels](&r)
-		if r.Err() != nil { // see overrunResults
-			c.elastic.overruns++
-			c.giveUp(now)
-			return false
-		}
-		s.replay[group] = r.Rest()
-		size += len(s.replay[group])
-	}
-	c.sizes.result = size
-	c.inflow.take(now, size)
-	c.due, c.results, c.ahead = s, c.results[1:], min(int(min(aheadBytes, c.intake(aheadTime)+float64(size)))/size+1, aheadCommits)
-	return true
-}
-
-// serve makes a step the replay of the one that is due.
-func (c *catchUp) serve(now time.Time, s *Step) {
-	s.number, s.members, s.replayedLabels, s.replay = c.due.number, c.due.members, c.due.labels, c.due.replay
-	c.served, c.due = c.due.fetched, nil
-	c.advance(now)
+// becomeReplay makes a step the one that is due.
+func (s *Step) becomeReplay(now time.Time, due *catchup.Replay) {
+	s.number, s.members, s.replay = due.Number, due.Members, due
+	s.job.elastic.Served(now)
 }
 
 // replayOp gives an operation its result, unless the members ran another in its place.
@@ -80,14 +27,12 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 	if s.unserved {
 		return
 	}
-	r := wire.NewReader(s.replay[o.group])
-	asked, size, rest := r.U64(), r.U64(), r.Rest()
-	if r.Err() != nil || asked != o.asked.Hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
+	pieces, same := s.replay.Next(o.group, o.asked.Hash(), o.dst)
+	if !same {
 		s.failReplay(now)
 		return
 	}
-	o.pieces = transfer.PiecesOf(rest[:len(o.dst)])
-	s.replay[o.group] = rest[copy(o.dst, rest):]
+	o.pieces = pieces
 	o.complete = true
 	o.end()
 }
@@ -96,9 +41,9 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 // But a late site's step may never commit without that site.
 func (s *Step) failReplay(now time.Time) {
 	e := s.job.elastic
-	e.leastState = min(e.applied+1, e.ledger.Commits())
+	e.NeedNextStep()
 	if s.unserved {
-		e.beginLateReserve()
+		e.BeginLateReserve()
 	}
 	e.fallBehind(now)
 }
@@ -108,20 +53,70 @@ func (s *Step) sealReplay(now time.Time) {
 	if s.unserved {
 		return
 	}
-	if s.labels != s.replayedLabels {
+	if s.labels != s.replay.Labels || !s.replay.Exhausted() {
 		s.failReplay(now)
 		return
-	}
-	for _, rest := range s.replay {
-		if len(rest) > 0 {
-			s.failReplay(now)
-			return
-		}
 	}
 	s.comparing = !s.foundersAgree(now)
 	if s.comparing {
 		return
 	}
 	s.voted = true
-	s.job.elastic.ledger.Hold(now, s.job.elastic.applied+1)
+	s.job.elastic.ledger.Hold(now, s.job.elastic.Applied()+1)
+}
+
+// copyResults has the workers copy a step's results, if a site will need them. That is done before the
+// vote, since by the time of the commit the caller may have been told of a doubt, and have its buffers back.
+func (s *Step) copyResults() {
+	if e := s.job.elastic; e == nil || s.copies != nil || !e.WantsResults() {
+		return
+	}
+	s.copies = map[uint32]*transfer.Copy{}
+	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
+		var results []catchup.Result
+		for _, o := range s.groups[group] {
+			results = append(results, catchup.Result{Asked: o.asked.Hash(), Bytes: o.dst})
+		}
+		c := catchup.NewCopy(s.head(), results)
+		s.copies[group] = c
+		for first := 0; first < c.Pieces(); first += reduce.ReviewBatch {
+			s.groups[group][0].run.Read(func() {
+				for i := first; i < min(first+reduce.ReviewBatch, c.Pieces()); i++ {
+					c.Fill(i)
+				}
+			})
+		}
+	}
+}
+
+func (s *Step) head() catchup.Head {
+	return catchup.Head{Number: s.number, Members: s.members, Labels: s.labels}
+}
+
+// foundersAgree reports whether a step that lacks nothing else may have this host's vote.
+func (s *Step) foundersAgree(now time.Time) bool {
+	e := s.job.elastic
+	if e == nil {
+		return true
+	}
+	summing := s.job.set
+	if !e.seen.member {
+		summing = e.Members()
+	}
+	switch found, pending := e.Compare(now, s.job.groups, summing); {
+	case s.replay != nil && e.Exempted(): // it has fetched the members' state since
+		return true
+	case s.replay != nil && found.Cause != 0:
+		s.failReplay(now)
+	case s.replay != nil:
+		return !pending
+	case found.Cause != 0:
+		s.spoilt = true
+		e.ledger.Abort(now, s.number, found)
+	case pending:
+		e.ledger.Open(now, s.number) // so that a silent peer is left out, though the step has no operation
+	default:
+		return true
+	}
+	return false
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -21,12 +22,12 @@ type Step struct {
 	view    uint64
 	number  uint64
 	members mesh.SiteSet
-	replay  replay          // if it has already committed, without this site
+	replay  *catchup.Replay // if it has already committed, without this site
 	attempt *reduce.Attempt // the latest
 	groups  map[uint32][]*Op
 	ops     []*Op
 
-	labels, replayedLabels commit.Labels // the caller's, and in a replay the members'
+	labels commit.Labels
 
 	sealed, voted bool
 	watched       bool // this host's caller waits for a result before the commit
@@ -45,7 +46,7 @@ type Step struct {
 	observed  bool         // some operation has been: see Op.Observe
 	roots     mesh.SiteSet // of an elastic job's broadcasts
 	unserved  bool         // it is not yet known whether it is a replay: see grace.go
-	comparing bool         // a replay that is sealed waits: see founders.go
+	comparing bool         // a replay that is sealed waits: see foundersAgree
 	spoilt    bool         // the founders differ, so this host must not vote
 }
 
@@ -303,7 +304,7 @@ func (s *Step) end(outcome commit.Outcome) {
 		}
 	}
 	if j.elastic != nil {
-		j.elastic.noteFounders(s)
+		j.elastic.StepEnded(outcome, s.members)
 	}
 	s.copies = nil
 	j.Notify()

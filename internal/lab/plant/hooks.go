@@ -4,7 +4,7 @@ package plant
 type hook struct{ file, at, before, after string }
 
 // added has, for each package that needs one, the file in testdata with what its hooks call.
-var added = map[string]string{"host/codec": "codec.go", "host/collective": "collective.go", "host/reduce": "reduce.go"}
+var added = map[string]string{"host/codec": "codec.go", "host/collective": "collective.go", "host/catchup": "catchup.go", "host/reduce": "reduce.go"}
 
 var hooks = []hook{
 	{file: "host/codec/chunk.go", at: "return xxh3.Hash128Seed(values,", before: `if unchecked() {
@@ -40,7 +40,7 @@ var hooks = []hook{
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
 	{file: "host/reduce/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
-	{file: "host/collective/elastic.go", at: "e.late.aborted, e.overruns = e.ledger.FirstStep(), 0", before: "e.skipCatchingUp()\n"},
+	{file: "host/collective/elastic.go", at: "e.late.aborted = e.ledger.FirstStep()", before: "e.skipCatchingUp()\n"},
 	{file: "host/collective/elastic.go", at: "again := s.suspend()", before: `if s.mayKeepExcludedInput() && s.voted && !s.detached {
 			e.takeSeats(now)
 			s.view, s.members, s.voted = e.seen.view, j.set, false
@@ -102,7 +102,7 @@ var hooks = []hook{
 		if plant.On(plant.GraceHang) && a.Audible != a.All {
 			grace = 0
 		}`},
-	{file: "host/collective/grace.go", at: "e.applied != l.Commits", after: " || plant.On(plant.LateFetch)"},
+	{file: "host/collective/grace.go", at: "!e.IsAt(l.Commits)", after: " || plant.On(plant.LateFetch)"},
 	{file: "host/commit/fixed/round.go", at: "r.wakeAt(r.TurnAt)", after: `
 		if plant.On(plant.NoQuorum) && r.parts[r.site].Voted && (unanimous || complained || d.Audible != d.All) {
 			return commit.Fault{}, true

@@ -15,11 +15,11 @@ func (s *Step) mayKeepExcludedInput() bool {
 
 // skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.
 func (e *Elastic) skipCatchingUp() {
-	if plant.On(plant.EarlyVote) && e.current {
+	if plant.On(plant.EarlyVote) && e.IsAt(e.Applied()) {
 		if s := e.job.step; s != nil {
 			s.end(committed)
 		}
-		e.applied = e.ledger.Commits()
+		e.PlantLevel()
 	}
 }
 

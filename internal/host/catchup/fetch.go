@@ -1,4 +1,4 @@
-package collective
+package catchup
 
 import (
 	"slices"
@@ -21,23 +21,22 @@ const (
 // inflowTime is the least that results are timed for: many round trips, since nothing comes during the first few.
 const inflowTime = 2 * time.Second
 
-// catchUp brings a host that is not a member level with those that are. It fetches
+// fetch brings a host that is not a member level with those that are. It fetches
 // the state that they kept, and then the results of each step that committed since.
 // The members go on meanwhile, and seat the site once it is level.
-type catchUp struct {
-	elastic *Elastic
+type fetch struct {
+	replica *Replica
 	groups  []uint32
-	state   batch             // nil until the members have kept one, which is that after
-	commits uint64            // so many
-	orphan  bool              // the job was, so the state may be this host's own reserve
-	sample  batch             // the results of the next, only to learn their size
-	offered bool              // it has all come, and the site's other hosts have been told
-	loaded  bool              // they have theirs too
-	own     bool              // or else the state is the one that they had as members
-	due     *pastStep         // the next to replay, once its results have been read
-	served  map[uint32][]byte // those of the one that is being replayed
-	results []batch           // of the commits that follow the caller's state
-	asked   uint64            // the last commit among them
+	state   batch   // nil until the members have kept one, which is that after
+	commits uint64  // so many
+	orphan  bool    // the job was, so the state may be this host's own reserve
+	sample  batch   // the results of the next, only to learn their size
+	offered bool    // it has all come, and the site's other hosts have been told
+	loaded  bool    // they have theirs too
+	own     bool    // or else the state is the one that they had as members
+	due     *Replay // the next to replay, once its results have been read
+	results []batch // of the commits that follow the caller's state
+	asked   uint64  // the last commit among them
 	ahead   int
 
 	got   int // bytes of all those, when it last looked
@@ -99,91 +98,75 @@ func (b batch) cancel() {
 // States are the groups' states that a host has fetched.
 type States map[uint32]*transfer.Download
 
-// CatchUp starts to fetch these groups' states, of which there must be some. A member
-// gives up its site's seat first: it can only be calling because it has lost its state.
-// If it has voted, nothing starts until it calls again after the step's end.
-func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
-	e.job.now = now
-	e.closeReserve(groups)
-	if e.awaitsOutcome() {
-		e.dropState(now)
-	} else if c := e.catchUp; e.states == nil && (c == nil || c.loaded || !slices.Equal(groups, c.groups)) {
-		e.fallBehind(now)
-		e.catchUp = &catchUp{elastic: e, groups: groups, ahead: 1}
-	}
-	e.job.settle(now)
-}
-
 // TakeOverrun returns ErrOverrun once, when this host has fallen too far behind too often.
-func (e *Elastic) TakeOverrun() error {
-	if e.overruns < maxOverruns {
+func (r *Replica) TakeOverrun() error {
+	if r.overruns < maxOverruns {
 		return nil
 	}
-	e.overruns = 0
+	r.overruns = 0
 	return ErrOverrun
 }
 
 // TakeStates returns the states once every host of the site has its own, and nil until then.
 // From then on Begin returns steps: first those that the host has missed, with their results.
 // If the host falls behind meanwhile, it returns nil until CatchUp is called again.
-func (e *Elastic) TakeStates() States {
-	states := e.states
-	e.states = nil
+func (r *Replica) TakeStates() States {
+	states := r.states
+	r.states = nil
 	return states
 }
 
-func (c *catchUp) get(now time.Time, kind uint8, commits uint64, urgent bool) (b batch) {
-	j := c.elastic.job
+func (c *fetch) get(now time.Time, kind uint8, commits uint64, urgent bool) (b batch) {
+	r := c.replica
 	for _, group := range c.groups {
-		name := c.elastic.nameAfter(commits, kind, group)
-		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) },
-			Own: c.elastic.reserved(name), Urgent: urgent, Ended: j.Notify}))
+		name := r.nameAfter(commits, kind, group)
+		b = append(b, r.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) },
+			Own: r.reserved(name), Urgent: urgent, Ended: r.job.Notify}))
 	}
 	return b
 }
 
 // peers returns a group's hosts at the other members. A member that is being mended also asks those that hold it in reserve.
-func (c *catchUp) peers(group uint32) (peers []mesh.Host) {
-	engine := c.elastic.job.engine
-	sites := c.elastic.ledger.Reserves()
-	for _, seat := range c.elastic.ledger.Seats() {
+func (c *fetch) peers(group uint32) (peers []mesh.Host) {
+	sites := c.replica.ledger.Reserves()
+	for _, seat := range c.replica.ledger.Seats() {
 		sites = append(sites, seat.Hosts)
 	}
 	for _, hosts := range sites {
 		h := mesh.HostOf(hosts, group)
-		if h.Site != engine.transport.Self().Site && engine.knows(h) {
+		if h.Site != c.replica.transport.Self().Site && c.replica.job.Knows(h) {
 			peers = append(peers, h)
 		}
 	}
 	return peers
 }
 
-func (c *catchUp) cancel() {
+func (c *fetch) cancel() {
 	slices.Concat(append(c.results, c.state, c.sample)...).cancel()
 }
 
 // advance asks for whatever is needed next.
-func (c *catchUp) advance(now time.Time) {
-	e := c.elastic
+func (c *fetch) advance(now time.Time) {
+	r := c.replica
 	c.noteProgress(now)
 	switch {
-	case e.seen.member:
+	case r.job.Member():
 	case !c.loaded:
 		c.fetchState(now)
 	case c.awaitsWhatIsGone():
 		c.giveUp(now)
-	case c.prefersNewerState(now) && e.ledger.SkipReplay(now):
-		e.leastState = e.ledger.Commits()
-		e.fallBehind(now)
+	case c.prefersNewerState(now) && r.ledger.SkipReplay(now):
+		r.leastState = r.ledger.Commits()
+		r.job.FallBehind(now)
 	default:
-		for c.asked < e.ledger.Commits() && len(c.results) < c.ahead {
+		for c.asked < r.ledger.Commits() && len(c.results) < c.ahead {
 			c.asked++
 			c.results = append(c.results, c.get(now, blobResults, c.asked, true))
 		}
 	}
 }
 
-func (c *catchUp) noteProgress(now time.Time) {
+func (c *fetch) noteProgress(now time.Time) {
 	got, size, _ := c.state.progress()
 	c.sizes.state = max(c.sizes.state, size)
 	c.inflow.waiting = 0
@@ -193,24 +176,24 @@ func (c *catchUp) noteProgress(now time.Time) {
 	}
 	got += c.inflow.waiting
 	if got > c.got {
-		c.elastic.ledger.Fetched(now)
+		c.replica.ledger.Fetched(now)
 	}
 	c.got = got
 }
 
 // prefersNewerState reports whether the caller is between two replays, and waits for results
 // that will be long in coming, and are over twice the state's size in all.
-func (c *catchUp) prefersNewerState(now time.Time) bool {
-	e := c.elastic
-	lacking := int(e.ledger.Commits()-e.applied)*c.sizes.result - c.inflow.waiting
+func (c *fetch) prefersNewerState(now time.Time) bool {
+	r := c.replica
+	lacking := int(r.ledger.Commits()-r.applied)*c.sizes.result - c.inflow.waiting
 	// This host may always have its next result, while another of the site waits for the link.
 	waits := c.awaitsResults() || (c.betweenReplays() && float64(lacking) > c.intake(elastic.LongReplay))
 	return waits && c.due == nil && lacking > 2*c.sizes.state && c.inflow.tooSlowFor(now, lacking)
 }
 
 // intake returns the most bytes that all the links into this site bring in a time.
-func (c *catchUp) intake(in time.Duration) (bytes float64) {
-	t := c.elastic.job.engine.transport
+func (c *fetch) intake(in time.Duration) (bytes float64) {
+	t := c.replica.transport
 	for from := range t.Access.Table {
 		if mesh.Site(from) != t.Self().Site {
 			bytes += t.Access.Table[from].Links[t.Self().Site].CapacityOrAssumed() * in.Seconds()
@@ -220,12 +203,12 @@ func (c *catchUp) intake(in time.Duration) (bytes float64) {
 }
 
 // betweenReplays reports whether the caller has a fetched state, and has yet to begin the next step that it missed.
-func (c *catchUp) betweenReplays() bool {
-	return !c.own && len(c.results) > 0 && c.elastic.job.step == nil && c.elastic.states == nil
+func (c *fetch) betweenReplays() bool {
+	return !c.own && len(c.results) > 0 && !c.replica.job.InStep() && c.replica.states == nil
 }
 
 // awaitsResults reports whether the caller has a fetched state, and the next step's results have yet to come.
-func (c *catchUp) awaitsResults() bool {
+func (c *fetch) awaitsResults() bool {
 	if !c.betweenReplays() {
 		return false
 	}
@@ -234,27 +217,27 @@ func (c *catchUp) awaitsResults() bool {
 }
 
 // awaitsWhatIsGone reports whether the next step's results have yet to come, and the members no longer keep them.
-func (c *catchUp) awaitsWhatIsGone() bool {
-	kept, ok := c.elastic.ledger.Kept()
-	return c.awaitsResults() && (!ok || kept > c.elastic.applied)
+func (c *fetch) awaitsWhatIsGone() bool {
+	kept, ok := c.replica.ledger.Kept()
+	return c.awaitsResults() && (!ok || kept > c.replica.applied)
 }
 
-func (c *catchUp) fetchState(now time.Time) {
-	e := c.elastic
-	e.ledger.Learn(now, e.leastState)
-	kept, ok := e.ledger.Kept()
-	if c.state != nil && !c.offered && (!ok || kept != c.commits || (e.ledger.Orphaned() && !c.orphan)) {
+func (c *fetch) fetchState(now time.Time) {
+	r := c.replica
+	r.ledger.Learn(now, r.leastState)
+	kept, ok := r.ledger.Kept()
+	if c.state != nil && !c.offered && (!ok || kept != c.commits || (r.ledger.Orphaned() && !c.orphan)) {
 		// The members have dropped it. Were one of them dead, the download would never hear so from all.
 		c.cancel()
 		c.state, c.sample = nil, nil
 	}
 	if c.state == nil {
 		unserved := func(group uint32) bool { return len(c.peers(group)) == 0 } // it would fail at once, over and over
-		if !ok || kept < e.leastState || slices.ContainsFunc(c.groups, unserved) {
+		if !ok || kept < r.leastState || slices.ContainsFunc(c.groups, unserved) {
 			return
 		}
-		c.orphan = e.ledger.Orphaned()
-		c.state, c.commits, c.asked = c.get(now, blobState, kept, e.overruns > 0), kept, kept // a state that gave way has come too late
+		c.orphan = r.ledger.Orphaned()
+		c.state, c.commits, c.asked = c.get(now, blobState, kept, r.overruns > 0), kept, kept // a state that gave way has come too late
 	}
 	switch done, failed := c.state.result(); {
 	case failed:
@@ -262,16 +245,16 @@ func (c *catchUp) fetchState(now time.Time) {
 	case done && !c.offered:
 		c.offered = true
 		c.sample.cancel()
-		e.ledger.Hold(now, c.commits)
-	case !done && e.overruns == 0:
+		r.ledger.Hold(now, c.commits)
+	case !done && r.overruns == 0:
 		c.keepPace(now)
 	}
 }
 
 // keepPace lets the state give way to the members' steps only while it comes as fast as their results pile up.
 // Those must be fetched too, so any slower would cost the members more than it spares them.
-func (c *catchUp) keepPace(now time.Time) {
-	missed := int(c.elastic.ledger.Commits() - c.commits)
+func (c *fetch) keepPace(now time.Time) {
+	missed := int(c.replica.ledger.Commits() - c.commits)
 	if missed == 0 {
 		return
 	}
@@ -289,25 +272,26 @@ func (c *catchUp) keepPace(now time.Time) {
 
 // giveUp asks for a newer state, now that this one has failed. A job that
 // has too few sites commits nothing until this one is back, so then the same must do.
-func (c *catchUp) giveUp(now time.Time) {
-	c.elastic.leastState = min(c.commits+1, c.elastic.ledger.Commits())
-	c.elastic.fallBehind(now)
+func (c *fetch) giveUp(now time.Time) {
+	c.replica.leastState = min(c.commits+1, c.replica.ledger.Commits())
+	c.replica.job.FallBehind(now)
 }
 
-// conclude hands the caller the state, or the step that it replayed, once the whole site holds it.
-func (c *catchUp) conclude() {
-	e := c.elastic
-	held, ok := e.ledger.Held()
-	switch s := e.job.step; {
-	case !ok:
-	case c.offered && !c.loaded && held == c.commits:
-		c.loaded, e.current, e.applied, e.states = true, true, held, States{}
-		for i, group := range c.groups {
-			e.states[group] = c.state[i]
-		}
-		c.state, c.sample = nil, nil
-		e.job.Notify()
-	case s != nil && s.replay != nil && s.voted && held > e.applied:
-		s.end(committed)
+// Conclude hands the caller the state once the whole site holds it. Otherwise it reports whether the whole site has replayed the next step.
+func (r *Replica) Conclude() (replayed bool) {
+	c := r.fetch
+	held, ok := r.ledger.Held()
+	if c == nil || !ok {
+		return false
 	}
+	if !c.offered || c.loaded || held != c.commits {
+		return held > r.applied
+	}
+	c.loaded, r.current, r.applied, r.states = true, true, held, States{}
+	for i, group := range c.groups {
+		r.states[group] = c.state[i]
+	}
+	c.state, c.sample = nil, nil
+	r.job.Notify()
+	return false
 }

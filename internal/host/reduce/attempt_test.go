@@ -93,7 +93,8 @@ func (p *party) run(most int) {
 		l := p.letters[i]
 		to, frame := p.members[l.To.Site], wire.Alloc(len(l.Head)+len(l.Body))
 		m, err := Decode(append(append(frame.B[:0], l.Head...), l.Body...))
-		if m.Frame = frame; err != nil || !to.job.Admit(p.now, l.from, &m) {
+		m.Frame = frame
+		if err != nil || !to.job.Admit(p.now, l.from, &m) {
 			panic("a member has sent a message that is not admitted")
 		}
 		if to.attempt.Op(m.Name).Deliver(p.now, m) != transport.Kept {

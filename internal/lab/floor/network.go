@@ -86,12 +86,18 @@ func meanNetwork(sc *scenario.Scenario, faults spells, startS, spanS float64) (n
 		n.Sites = append(n.Sites, least.Site{Name: site.Name, Out: uplink, In: uplink, Hosts: hosts,
 			Relays: meanMachines(faults, scenario.KindRelay, site.Name, site.Relays, spanS)})
 	}
-	for _, l := range sc.Links {
+	for _, b := range sc.Bottlenecks {
+		n.Bottlenecks = append(n.Bottlenecks, least.Bottleneck{Name: b.Name, Rate: b.Mbps.Mean(startS, spanS, sc.PeriodS) * bytesPerMbit})
+	}
+	for i, l := range sc.Links {
+		if via, ok := sc.BottleneckIndex(l.Via); ok {
+			n.Bottlenecks[via].Links = append(n.Bottlenecks[via].Links, i)
+		}
 		from, _ := sc.SiteIndex(l.From)
 		to, _ := sc.SiteIndex(l.To)
 		own := faults.on(func(t scenario.Target) bool { return t.Site == l.From && t.To == l.To })
 		rate := own.mean(spanS, func(ill scenario.Illness, fromS, lengthS float64) float64 {
-			return l.Mbps.Mean(startS+fromS, lengthS, sc.PeriodS) * (1 - ill.Loss)
+			return meanMbps(l, startS+fromS, lengthS, sc.PeriodS) * (1 - ill.Loss)
 		}) * (1 - l.LossPct/100) * bytesPerMbit
 		if sc.HasTenant(l) {
 			rate /= 2
@@ -99,6 +105,18 @@ func meanNetwork(sc *scenario.Scenario, faults spells, startS, spanS float64) (n
 		n.Links = append(n.Links, least.Link{From: from, To: to, Rate: rate, DelayS: l.RTTMs / 2e3})
 	}
 	return n
+}
+
+// meanMbps returns what a link and its routes can pass. Limits on each flow or on UDP take nothing from that, since there can be more flows, and TCP.
+func meanMbps(l scenario.Link, startS, spanS, periodS float64) float64 {
+	whole, routes := l.Mbps.Mean(startS, spanS, periodS), 0.0
+	if len(l.RouteMbps) == 0 {
+		return whole
+	}
+	for _, route := range l.RouteMbps {
+		routes += route.Mean(startS, spanS, periodS)
+	}
+	return min(whole, routes)
 }
 
 // meanMachines returns nil if no fault touches any of them. One that has no limit for a moment has none on average.

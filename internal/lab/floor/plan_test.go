@@ -24,6 +24,8 @@ func TestLeastTimesOfTheHardScenarios(t *testing.T) {
 		{"packet-bound", nil, 1.83, "relays"},
 		{"stolen-host", nil, 1.66, "host"},
 		{"relay-only-site-1g", nil, 1.90, "link"},
+		{"metros", nil, 1.29, "bottleneck"},
+		{"bond", nil, 1.36, "link"},
 		{"eight", nil, 2.60, "uplink"},
 	} {
 		sc := load(t, c.name)

@@ -89,6 +89,8 @@ func describe(t reflect.Type) string {
 		return "a whole number"
 	case reflect.Float64:
 		return "a number"
+	case reflect.Bool:
+		return "true or false"
 	case reflect.String:
 		return "a quoted string"
 	case reflect.Slice:
@@ -120,7 +122,7 @@ func checkRepeats(tokens *json.Decoder, data []byte) error {
 }
 
 // leftOut says what it means to leave out the fields for which that is the opposite of 0.
-var leftOut = map[string]string{"for_s": "a fault that is never undone", "wan_mbps": "no cap"}
+var leftOut = map[string]string{"for_s": "a fault that is never undone", "wan_mbps": "no cap", "flow_mbps": "no limit", "udp_mbps": "no limit"}
 
 // checkFields rejects keys that t lacks. The decoder can too, but it says
 // neither where the key is nor which keys would do.

@@ -19,13 +19,14 @@ type Scenario struct {
 	// PeriodS is the period of the capacity traces; 0 means that they never repeat.
 	PeriodS float64 `json:"period_s,omitempty"`
 	// ControllerDelayMs is added each way to all of the controller's traffic.
-	ControllerDelayMs float64  `json:"controller_delay_ms,omitempty"`
-	Sites             []Site   `json:"sites"`
-	Links             []Link   `json:"links"`
-	Tenants           []Tenant `json:"tenants,omitempty"`
-	Job               Job      `json:"job"`
-	Streams           []Stream `json:"streams,omitempty"`
-	Faults            []Fault  `json:"faults,omitempty"`
+	ControllerDelayMs float64      `json:"controller_delay_ms,omitempty"`
+	Sites             []Site       `json:"sites"`
+	Links             []Link       `json:"links"`
+	Bottlenecks       []Bottleneck `json:"bottlenecks,omitempty"`
+	Tenants           []Tenant     `json:"tenants,omitempty"`
+	Job               Job          `json:"job"`
+	Streams           []Stream     `json:"streams,omitempty"`
+	Faults            []Fault      `json:"faults,omitempty"`
 }
 
 // Site is one data centre.
@@ -49,6 +50,15 @@ type Link struct {
 	BucketMs float64 `json:"bucket_ms,omitempty"`
 	// RoutesMs is how much more delay the longest of its Routes has than the shortest.
 	RoutesMs float64 `json:"routes_ms,omitempty"`
+	// RouteMbps, if given, has a capacity for each route, which then has a queue of its own too.
+	RouteMbps []Trace `json:"route_mbps,omitempty"`
+	// Spray deals packets to the routes at random.
+	Spray bool `json:"spray,omitempty"`
+	// FlowMbps polices each pair of ports, and UDPMbps is a queue for all UDP. 0 means none.
+	FlowMbps float64 `json:"flow_mbps,omitempty"`
+	UDPMbps  float64 `json:"udp_mbps,omitempty"`
+	// Via names a bottleneck that it passes through.
+	Via string `json:"via,omitempty"`
 	// JitterMs is the most extra delay, which is drawn anew every 20 ms.
 	JitterMs float64 `json:"jitter_ms,omitempty"`
 	// LossBurstMs makes LossPct come as outages of this mean length.
@@ -146,11 +156,15 @@ func (s *Scenario) Scale(k float64) *Scenario {
 	}
 	c.Links = slices.Clone(s.Links)
 	for i := range c.Links {
-		trace := slices.Clone(c.Links[i].Mbps)
-		for j := range trace {
-			trace[j].Mbps /= k
+		l := &c.Links[i]
+		l.Mbps, l.FlowMbps, l.UDPMbps, l.RouteMbps = l.Mbps.over(k), l.FlowMbps/k, l.UDPMbps/k, slices.Clone(l.RouteMbps)
+		for j, route := range l.RouteMbps {
+			l.RouteMbps[j] = route.over(k)
 		}
-		c.Links[i].Mbps = trace
+	}
+	c.Bottlenecks = slices.Clone(s.Bottlenecks)
+	for i, b := range c.Bottlenecks {
+		c.Bottlenecks[i].Mbps = b.Mbps.over(k)
 	}
 	c.Streams = slices.Clone(s.Streams)
 	for i := range c.Streams {

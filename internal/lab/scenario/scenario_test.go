@@ -54,6 +54,12 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{`"kill"`, `"reorder", "pct": 1`, "faults[0].targets[0]"},
 		{`"kill"`, `"kill", "size": 1300`, "faults[0].size"},
 		{`"rtt_ms"`, `"jitter_ms": -1, "rtt_ms"`, "links[0].jitter_ms"},
+		{`"rtt_ms"`, `"via": "haul", "rtt_ms"`, "links[0].via"},
+		{`"rtt_ms"`, `"spray": true, "rtt_ms"`, "links[0].spray"},
+		{`"rtt_ms"`, `"udp_mbps": 0, "rtt_ms"`, "links[0].udp_mbps"},
+		{`"rtt_ms"`, `"route_mbps": [[[0, 1]]], "rtt_ms"`, "links[0].route_mbps: found 1"},
+		{`"rtt_ms"`, `"route_mbps": [[[0, 1]], [[0, 1]], [[1, 1]], [[0, 1]]], "rtt_ms"`, "links[0].route_mbps[2][0]"},
+		{`"streams"`, `"bottlenecks": [{"name": "haul", "mbps": [[0, 1]]}], "streams"`, "bottlenecks[0]: no link"},
 		{`"streams"`, `"tenants": [{"from": "a", "to": "b", "tcp": "bbr", "flows": 1}], "streams"`, "tenants[0]: TCP needs"},
 		{`relay/a/3`, `relay/a`, "faults[0].targets[0]"},
 	} {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"sort"
 )
 
@@ -29,6 +30,15 @@ func (p *Point) UnmarshalJSON(data []byte) error {
 
 // Trace is a link's capacity over time: points in rising order, the first at 0.
 type Trace []Point
+
+// over returns a copy with capacities divided by k.
+func (t Trace) over(k float64) Trace {
+	t = slices.Clone(t)
+	for i := range t {
+		t[i].Mbps /= k
+	}
+	return t
+}
 
 // Peak returns the highest capacity.
 func (t Trace) Peak() float64 {

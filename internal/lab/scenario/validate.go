@@ -42,6 +42,9 @@ func (s *Scenario) Validate() error {
 	for i, link := range s.Links {
 		c.checkLink(fmt.Sprintf("links[%d]", i), i, link)
 	}
+	for i, b := range s.Bottlenecks {
+		c.checkBottleneck(fmt.Sprintf("bottlenecks[%d]", i), i, b)
+	}
 	for i, tenant := range s.Tenants {
 		c.checkTenant(fmt.Sprintf("tenants[%d]", i), tenant)
 	}
@@ -110,16 +113,38 @@ func (c *checker) checkLink(at string, i int, link Link) {
 	if link.LossBurstMs != 0 {
 		c.between(at+".loss_burst_ms", link.LossBurstMs, leastBurstMs, maxMs)
 	}
-	c.require(len(link.Mbps) > 0, at+".mbps", "missing; write [[0, CAPACITY]] for a steady link")
-	for j, p := range link.Mbps {
-		field := fmt.Sprintf("%s.mbps[%d]", at, j)
+	c.checkTrace(at+".mbps", link.Mbps)
+	c.between(at+".flow_mbps", link.FlowMbps, 0, maxMbps)
+	c.between(at+".udp_mbps", link.UDPMbps, 0, maxMbps)
+	c.require(len(link.RouteMbps) == 0 || len(link.RouteMbps) == Routes, at+".route_mbps", "found %d traces; give %d, one for each route", len(link.RouteMbps), Routes)
+	for j, route := range link.RouteMbps {
+		c.checkTrace(fmt.Sprintf("%s.route_mbps[%d]", at, j), route)
+	}
+	c.require(!link.Spray || link.RoutesMs > 0 || len(link.RouteMbps) > 0, at+".spray", "the routes are all alike; give routes_ms or route_mbps")
+	_, known := c.BottleneckIndex(link.Via)
+	c.require(known || link.Via == "", at+".via", "no bottleneck is called %q; list it under bottlenecks", link.Via)
+}
+
+func (c *checker) checkBottleneck(at string, i int, b Bottleneck) {
+	c.require(siteName.MatchString(b.Name), at+".name", "%q will not do; use lower-case letters, digits and inner hyphens", b.Name)
+	first, _ := c.BottleneckIndex(b.Name)
+	c.require(first == i, at+".name", "%q is also the name of bottlenecks[%d]; rename one", b.Name, first)
+	c.require(slices.ContainsFunc(c.Links, func(l Link) bool { return l.Via == b.Name }), at, "no link passes through it; name it in a link's via, or remove it")
+	c.between(at+".queue_ms", b.AsLink().Queue(), 0, maxMs)
+	c.checkTrace(at+".mbps", b.Mbps)
+}
+
+func (c *checker) checkTrace(at string, trace Trace) {
+	c.require(len(trace) > 0, at, "missing; write [[0, CAPACITY]] for a steady link")
+	for j, p := range trace {
+		field := fmt.Sprintf("%s[%d]", at, j)
 		c.require(p.AtS >= 0 && p.Mbps >= 0, field, "not a pair of numbers from 0 up; write [seconds, capacity]")
 		c.between(field, p.AtS, 0, maxSeconds)
 		c.between(field, p.Mbps, 0, maxMbps)
 		if j == 0 {
 			c.require(p.AtS == 0, field, "the trace starts at %g s; start it at 0", p.AtS)
 		} else {
-			c.require(p.AtS > link.Mbps[j-1].AtS, field, "%g s is not after the point before; put the times in rising order", p.AtS)
+			c.require(p.AtS > trace[j-1].AtS, field, "%g s is not after the point before; put the times in rising order", p.AtS)
 		}
 		c.require(c.PeriodS == 0 || p.AtS <= c.PeriodS, field, "%g s is not within period_s; drop the point or lengthen the period", p.AtS)
 	}

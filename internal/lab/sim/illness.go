@@ -214,6 +214,16 @@ func (w *world) randomIllness(length time.Duration) {
 	}
 }
 
+func (w *world) randomSteal(length time.Duration) {
+	for range oneOf(w.rand, 1, 2, 4, 8) {
+		w.strike(w.between(0, length/2), w.between(0, 2*length), func() func() {
+			m := oneOf(w.rand, w.anyRelay, w.anyHost)()
+			w.sicken(m, scenario.Illness{Stolen: oneOf(w.rand, 0, 0.2, 0.75, 0.95), PPS: oneOf[float64](w.rand, 0, 2000, 10000)})
+			return func() { w.cure(m) }
+		})
+	}
+}
+
 func (w *world) sickMachine() func() {
 	r, m := w.rand, oneOf(w.rand, w.anyRelay, w.anyRelay, w.anyHost)()
 	m.ill.wanOnly = m.role == relayRole && w.chance(0.3)

@@ -139,10 +139,19 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	together.B = together.B[:0]
 	queue := l.queueOf(w.now, p.machine)
 	for ; len(batch) > 0; batch = batch[size:] {
-		if w.illDrops(p.machine, to.machine) || w.loses(l) || queue.overflows(w.now) {
+		if w.illDrops(p.machine, to.machine) || w.loses(l) {
 			continue
 		}
-		transit = queue.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay + l.detour(p.machine, to.machine)
+		crossing, dropped := w.wayOf(l, queue, flowOf(p.machine, to.machine), true).carry(w.now, size+ipOverhead)
+		if dropped {
+			continue
+		}
+		before := transit
+		transit = crossing + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay
+		if l.sprays && len(together.B) > 0 {
+			deliver(before, together.Clone())
+			together.B = together.B[:0]
+		}
 		packet := wire.Frame{B: batch[:size]}
 		if w.chance(l.corrupt) {
 			w.flip(packet.B)

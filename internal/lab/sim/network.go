@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/weather"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -37,6 +36,8 @@ type link struct {
 	// uplink is shared by all that the near site sends, and downlink by all that the far site receives. Either may be nil.
 	uplink, downlink *link
 	shaper           *shaper // may be nil
+
+	narrows
 
 	jitter    weather.Jitter
 	bursts    weather.Bursts
@@ -115,11 +116,6 @@ func (l *link) narrow(now time.Duration, packets []byte, size int) (passed []byt
 		wait = l.occupy(now, size+ipOverhead)
 	}
 	return packets[:n], wait
-}
-
-// detour returns the extra delay of the route between two machines.
-func (l *link) detour(from, to *machine) time.Duration {
-	return l.routes * time.Duration(mix(1, uint64(from.id), uint64(to.id))%scenario.Routes) / (scenario.Routes - 1)
 }
 
 // disorder returns what a packet is held back by: usually nothing, and now and

@@ -77,7 +77,7 @@ func (w *world) start(m *machine) {
 	m.process, m.dark = p, false
 	m.lives++
 	ids := w.relaysOfSites()[m.site]
-	p.run(func() {
+	p.execute(func() { // even in stolen time, since others may call it at once
 		switch m.role {
 		case relayRole:
 			p.startRelay(ids)

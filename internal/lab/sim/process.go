@@ -87,7 +87,7 @@ func (p *process) now() time.Time { return p.epoch.Add(p.world.now) }
 func (p *process) after(d time.Duration, do func()) { p.world.schedule(d, p, do) }
 
 func (p *process) run(do func()) {
-	switch stopwatch := p.world.hooks.stopwatch; {
+	switch {
 	case p.dead:
 	case p.paused:
 		p.backlog = append(p.backlog, do)
@@ -96,6 +96,14 @@ func (p *process) run(do func()) {
 	case p.ill.steal.Wait(p.world.now) > 0:
 		p.waiting.Push(do)
 		p.hold(p.ill.steal.Wait(p.world.now))
+	default:
+		p.execute(do)
+	}
+}
+
+// execute runs an event now, and charges the process for it.
+func (p *process) execute(do func()) {
+	switch stopwatch := p.world.hooks.stopwatch; {
 	case p.speed > 0:
 		p.stepSlowly(do)
 	case stopwatch != nil && p.world.hooks.timed(p):

@@ -50,6 +50,13 @@ func RunCircles(seed uint64, log io.Writer) (Result, error) {
 	return run(seed, cfg, log)
 }
 
+// RunStolen is Run on machines that, for a while, lose their time to other tenants or handle few packets.
+func RunStolen(seed uint64, log io.Writer) (Result, error) {
+	cfg := randomConfig(rand.New(rand.NewPCG(seed, 0x73746f6c656e)))
+	cfg.stolen = true
+	return run(seed, cfg, log)
+}
+
 // RunKinds is Run with the operations too whose results go to one member.
 func RunKinds(seed uint64, log io.Writer) (Result, error) {
 	cfg := randomConfig(rand.New(rand.NewPCG(seed, 6)))
@@ -66,6 +73,9 @@ func run(seed uint64, cfg config, log io.Writer) (Result, error) {
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	w.randomFaults(length)
 	w.randomIllness(length)
+	if w.stolen {
+		w.randomSteal(length)
+	}
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
 	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)

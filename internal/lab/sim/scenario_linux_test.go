@@ -253,23 +253,42 @@ func TestAScenarioOfStreamsAloneIsMeasured(t *testing.T) {
 	}
 }
 
-// followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.
+// followTraces gives the links their narrows, and makes all capacities change as the scenario says. clock gives the traces' time.
 func (s *striker) followTraces(clock func(time.Duration) float64) {
 	sc := s.sc
 	var links []*link
-	for _, spec := range sc.Links {
-		from, to := ends(sc, spec.From, spec.To)
-		links = append(links, s.links[from][to])
-		s.links[from][to].foresee = func(at time.Duration) float64 {
+	var specs []scenario.Link
+	follow := func(l *link, spec scenario.Link) *link {
+		links, specs = append(links, l), append(specs, spec)
+		l.foresee = func(at time.Duration) float64 {
 			mbps, _ := spec.Mbps.At(clock(at), sc.PeriodS)
 			return mbps * bytesPerMbit
+		}
+		return l
+	}
+	bottlenecks := map[string]*link{}
+	for _, b := range sc.Bottlenecks {
+		bottlenecks[b.Name] = follow(new(link), b.AsLink())
+	}
+	for _, spec := range sc.Links {
+		from, to := ends(sc, spec.From, spec.To)
+		l := follow(s.links[from][to], spec)
+		l.bottleneck, l.sprays = bottlenecks[spec.Via], spec.Spray
+		for i := range spec.RouteMbps {
+			l.ownRoutes[i] = follow(new(link), spec.Route(i))
+		}
+		if spec.UDPMbps > 0 {
+			l.udp = follow(new(link), spec.UDP())
+		}
+		if spec.FlowMbps > 0 {
+			l.flow, l.flows = new(specAt(scenario.Policer(spec.FlowMbps), 0, 0)), map[uint64]*link{}
 		}
 	}
 	var swing func()
 	swing = func() {
 		for i, l := range links {
 			if l.foresee(s.now) != l.capacity {
-				l.usual = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
+				l.usual = specAt(specs[i], clock(s.now), sc.PeriodS)
 				s.impair(l)
 			}
 		}

@@ -50,6 +50,7 @@ func TestSeeds(t *testing.T)        { runSeeds(t, Run) }
 func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
 func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
 func TestKindSeeds(t *testing.T)    { runSomeSeeds(t, *seedCount/6, RunKinds) }
+func TestStolenSeeds(t *testing.T)  { runSomeSeeds(t, *seedCount/15, RunStolen) }
 func TestShareSeeds(t *testing.T)   { runSomeSeeds(t, *seedCount/30, RunShares) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {

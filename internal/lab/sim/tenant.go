@@ -27,6 +27,7 @@ func (w *world) loses(l *link) bool {
 type tenantPath struct {
 	world     *world
 	out, back *link
+	flow      uint64
 }
 
 func (p tenantPath) Now() time.Duration               { return p.world.now }
@@ -43,14 +44,16 @@ func (p tenantPath) Carry() (roundTrip time.Duration, lost bool) {
 		}
 		roundTrip = down.occupy(w.now, rival.PacketSize)
 	}
-	l.carried -= rival.PacketSize // which counts only Braid's
-	return roundTrip + l.occupy(w.now, rival.PacketSize) + p.back.delay + p.back.backlog(w.now), false
+	carried := l.carried
+	transit, dropped := w.wayOf(l, l, p.flow, false).carry(w.now, rival.PacketSize)
+	l.carried = carried // which counts only Braid's
+	return roundTrip + transit + p.back.delay + p.back.backlog(w.now), dropped
 }
 
 // addTenant starts flows that share a link's queue until the run ends.
 func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) (started []*rival.Flow) {
-	for range flows {
-		started = append(started, rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r))
+	for i := range flows {
+		started = append(started, rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from], mix(2, uint64(i))}, r))
 	}
 	return started
 }

@@ -6,6 +6,7 @@
 //
 //	world.go, process.go   the event queue; processes that pause and die
 //	network.go             links with capacity, a queue, delay and faults
+//	narrows.go             their routes, limits on flows and on UDP, and shared bottlenecks
 //	tenant.go              jitter, bursts of loss and other tenants' TCP on those links
 //	lan.go, pairing.go     connections within a site, and between partners
 //	lane.go, coarse.go     lanes, packet by packet or frame by frame
@@ -49,6 +50,7 @@ type config struct {
 	direct        bool    // no detours for speed
 	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go
+	stolen        bool    // machines lose time, or handle few packets
 	everyKind     bool    // of operation is drawn
 }
 

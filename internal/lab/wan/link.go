@@ -15,13 +15,14 @@ import (
 
 // link is one direction of a site pair.
 type link struct {
-	spec scenario.Link
+	spec       scenario.Link
+	bottleneck *sharedQueue // may be nil
 
 	// These are guarded by the sending site's sendMu.
-	queue  *queue
-	flows  flowCaps
-	jitter weather.Jitter
-	bursts weather.Bursts
+	queue   *queue
+	narrows narrows
+	jitter  weather.Jitter
+	bursts  weather.Bursts
 
 	conditions   atomic.Pointer[conditions]
 	byCluster    [MaxClusters]atomic.Uint64 // the parts of own.carried
@@ -49,9 +50,9 @@ type conditions struct {
 	loss, corrupt, duplicate, reorder float64 // chances for each segment
 }
 
-func newLink(spec scenario.Link, periodS float64, seeds *rand.Rand) *link {
+func newLink(spec scenario.Link, periodS float64, opt Options, seeds *rand.Rand) *link {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
-	l := &link{spec: spec, flows: flowCaps{}, queue: newQueue(spec, periodS)}
+	l := &link{spec: spec, narrows: newNarrows(spec, periodS, opt), queue: newQueue(spec, periodS)}
 	l.jitter = weather.NewJitter(scenario.Milliseconds(spec.JitterMs), newRandom())
 	l.bursts = weather.NewBursts(scenario.Milliseconds(spec.LossBurstMs), spec.LossPct/100, newRandom())
 	l.publishLocked()
@@ -118,7 +119,7 @@ type LinkStats struct {
 	Mbps float64
 	// CarriedBytes took time on the link, even if they were then lost at random.
 	CarriedBytes uint64
-	// OverflowBytes met a full queue, on the link or on either site's uplink.
+	// OverflowBytes met a full queue, anywhere between the two sites.
 	OverflowBytes uint64
 	// LostBytes met random loss, a cut, an outage or too small an MTU.
 	LostBytes uint64

@@ -141,10 +141,15 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 		n.sites = append(n.sites, s)
 	}
 	seeds := rand.New(rand.NewPCG(opt.Seed, weatherStream))
+	bottlenecks := map[string]*sharedQueue{}
+	for _, b := range sc.Bottlenecks {
+		bottlenecks[b.Name] = &sharedQueue{queue: newQueue(b.AsLink(), sc.PeriodS)}
+	}
 	for _, spec := range sc.Links {
 		from, _ := sc.SiteIndex(spec.From)
 		to, _ := sc.SiteIndex(spec.To)
-		l := newLink(spec, sc.PeriodS, seeds)
+		l := newLink(spec, sc.PeriodS, opt, seeds)
+		l.bottleneck = bottlenecks[spec.Via]
 		n.sites[from].out[to] = l
 		n.links = append(n.links, l)
 	}

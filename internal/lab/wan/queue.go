@@ -32,6 +32,7 @@ type queue struct {
 	periodS    float64
 	limitBytes float64
 	bucketS    float64
+	lends      bool // a segment passes at once while any tokens are left
 
 	zero    time.Duration // the traces' time 0; the times below count from it
 	finishS float64
@@ -75,17 +76,23 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 	if atS < q.fromS && waitS > 0 {
 		backlog = waitS * q.trace.Mean(atS, waitS, q.periodS) * bytesPerMbit
 	}
-	if backlog+float64(bytes) > q.limitBytes {
+	if !q.lends {
+		backlog += float64(bytes)
+	}
+	if backlog > q.limitBytes {
 		return 0, overflowed
 	}
 	q.finishS = startS + float64(bytes)/q.bytesPerS
+	if q.lends {
+		return at, accepted
+	}
 	return max(at, zero+time.Duration(q.finishS*1e9)), accepted
 }
 
 // drainedAt returns when the link will have sent all that is queued.
 func (q *queue) drainedAt() time.Duration { return q.zero + time.Duration(q.finishS*1e9) }
 
-// sharedQueue is a queue of steady capacity that several shapers feed. A nil one passes everything at once.
+// sharedQueue is a queue that several shapers feed. A nil one passes everything at once.
 type sharedQueue struct {
 	mu    sync.Mutex // a leaf
 	queue *queue
@@ -95,11 +102,16 @@ func newSharedQueue(mbps float64) *sharedQueue {
 	return &sharedQueue{queue: newSteadyQueue(mbps)}
 }
 
+// admit is for a queue of steady capacity.
 func (q *sharedQueue) admit(at time.Duration, bytes int) (time.Duration, verdict) {
+	return q.admitFrom(at, 0, bytes)
+}
+
+func (q *sharedQueue) admitFrom(at, zero time.Duration, bytes int) (time.Duration, verdict) {
 	if q == nil {
 		return at, accepted
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.queue.admit(at, 0, bytes)
+	return q.queue.admit(at, zero, bytes)
 }

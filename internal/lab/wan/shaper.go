@@ -3,7 +3,7 @@ package wan
 // A segment's way, all within the sending site's shaper:
 //
 //	leave:  the sender's own network, if it is ill
-//	cross:  its site's uplink -> link's queue -> loss and faults -> jitter and delay
+//	cross:  narrows -> its site's uplink -> link's queue -> bottleneck -> loss and faults -> jitter and delay
 //	narrow: the receiving site's downlink, then the receiver's own network if it is ill
 //
 // Neighbouring segments that share a fate stay together as one flight, so that
@@ -98,7 +98,7 @@ func (s *shaper) cross(l *link, f flight) {
 	s.site.sendMu.Lock()
 	defer s.site.sendMu.Unlock()
 	c, zero := l.conditions.Load(), time.Duration(s.network.traceZero.Load())
-	delay := c.delay + f.from.delay + f.to.delay + l.spec.Detour(f.packet.flow().hash())
+	delay, route := c.delay+f.from.delay+f.to.delay, f.packet.flow().hash()
 	if f.to.site.downlink != nil {
 		f.stage = atDownlink
 	}
@@ -110,14 +110,22 @@ func (s *shaper) cross(l *link, f flight) {
 		if c.cut || size > c.mtu {
 			fate = outage
 		}
-		if fate == accepted && !l.flows.admit(sent, &f.packet, size, &s.network.options) {
-			fate = overflowed
+		if l.spec.Spray {
+			route = s.random.Uint64()
+		}
+		// These two count their waits from the segment's start, so that one that has waited elsewhere holds up no others.
+		var narrowed, shared time.Duration
+		if fate == accepted {
+			narrowed, fate = l.narrows.admit(f.due, zero, &f.packet, route, size)
 		}
 		if fate == accepted && s.site.uplink != nil {
 			sent, fate = s.site.uplink.admit(sent, zero, size)
 		}
 		if fate == accepted {
 			sent, fate = l.queue.admit(sent, zero, size)
+		}
+		if fate == accepted {
+			shared, fate = l.bottleneck.admitFrom(f.due, zero, size)
 		}
 		switch fate {
 		case overflowed:
@@ -130,7 +138,7 @@ func (s *shaper) cross(l *link, f flight) {
 			if inBurst || s.happens(c.loss) {
 				lost += size
 			} else {
-				s.impair(c, &run, i, l.jitter.Release(sent)+delay)
+				s.impair(c, &run, i, max(l.jitter.Release(sent), narrowed, shared)+delay+l.spec.Detour(route))
 			}
 		}
 	}
@@ -231,7 +239,7 @@ func (s *shaper) gather(like flight) gatherer {
 }
 
 func (g *gatherer) add(segment int, due time.Duration) {
-	if g.first == g.end || segment != g.end || due-g.firstDue > maxBurst {
+	if g.first == g.end || segment != g.end || due-g.firstDue > maxBurst || due < g.due {
 		g.flush()
 		g.first, g.firstDue = segment, due
 	}

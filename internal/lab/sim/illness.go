@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -16,6 +17,7 @@ type illness struct {
 	delay   time.Duration // added to all that it sends
 	out, in *link         // its own network, if that is slow
 	packets *link         // its kernel, if that limits the packets of both ways together
+	window  int           // the most bytes that a connection may have in that network, and still begin a frame
 	steal   weather.Steal
 	wanOnly bool // loss and delay spare the LAN
 	listens bool // it is starved, and finishes a handshake all the same
@@ -41,7 +43,8 @@ func (w *world) delayAt(m *machine, by time.Duration) {
 	m.ill.delay = by
 }
 
-// slow limits a machine's own network to rate bytes a second each way.
+// slow limits a machine's own network to rate bytes a second each way. Unless sicken gives it a window, a connection
+// passes one frame at a time, however small, which is harsher than TCP.
 func (w *world) slow(m *machine, rate float64) {
 	w.fault("%v's network carries %v bytes a second", m, rate)
 	// TCP is imitated a whole chunk at a time, so the queue has room for that beside packets.
@@ -54,6 +57,7 @@ func (w *world) sicken(m *machine, ill scenario.Illness) {
 	w.cure(m)
 	w.fault("%v has %+v", m, ill)
 	m.ill.loss, m.ill.delay = ill.Loss, ill.Delay
+	m.ill.window = wire.ChunkSize - 1 // so that small frames follow each other closely, as in TCP
 	m.ill.steal = weather.NewSteal(ill.Stolen, w.rand.Uint64())
 	if ill.Mbps > 0 {
 		w.slow(m, ill.Mbps*bytesPerMbit)
@@ -136,28 +140,33 @@ type waitingFrame struct {
 	since time.Duration
 }
 
-// pump passes the frames that wait through slow networks one at a time, control frames first, and the classes of chunks in turn.
+// pump passes the frames that wait into slow networks as TCP's window allows, control frames first, and the classes of chunks in turn.
 func (p *pipe) pump() {
 	w := p.from.world
-	order := [...]wire.Class{wire.Control, wire.Collective, wire.Bulk}
-	if p.bulksTurn {
-		order[1], order[2] = order[2], order[1]
-	}
-	for _, i := range order {
-		if p.waiting[i].Len() == 0 {
-			continue
+	for p.inCards <= max(p.from.ill.window, p.to.ill.window) {
+		order := [...]wire.Class{wire.Control, wire.Collective, wire.Bulk}
+		if p.bulksTurn {
+			order[1], order[2] = order[2], order[1]
 		}
-		if i != wire.Control {
-			p.bulksTurn = i == wire.Collective
+		next := slices.IndexFunc(order[:], func(class wire.Class) bool { return p.waiting[class].Len() > 0 })
+		if next < 0 {
+			break
 		}
-		f := p.waiting[i].Pop().frame
-		wait := w.throughCards(p.from.machine, p.to.machine, len(f.B))
-		p.transmit(f, wait)
-		p.pumping, p.cardWait = true, wait
-		w.after(wait, p.pump)
-		return
+		if order[next] != wire.Control {
+			p.bulksTurn = order[next] == wire.Collective
+		}
+		f := p.waiting[order[next]].Pop().frame
+		size := len(f.B)
+		p.inCards, p.cardWait = p.inCards+size, w.throughCards(p.from.machine, p.to.machine, size)
+		p.transmit(f, p.cardWait)
+		w.after(p.cardWait, func() {
+			p.inCards -= size
+			p.pump()
+		})
 	}
-	p.pumping, p.cardWait = false, 0
+	if p.inCards == 0 {
+		p.cardWait = 0
+	}
 }
 
 // lateness draws the losses of a frame, and returns what they and its sender's delay add.

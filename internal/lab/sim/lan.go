@@ -39,7 +39,7 @@ type pipe struct {
 	// These serve illness.go.
 	waiting           [wire.Classes]fifo.Queue[waitingFrame]
 	bulksTurn         bool
-	pumping           bool
+	inCards           int // bytes
 	cardWait          time.Duration
 	delivered, resent int // packets
 }
@@ -68,14 +68,12 @@ func (p *pipe) Send(f *wire.Frame) bool {
 	}
 	p.bytes += len(f.B)
 	p.from.usage.lanOut += len(f.B)
-	if !p.pumping && !p.from.ill.limits(p.from.ill.out) && !p.to.ill.limits(p.to.ill.in) {
+	if p.inCards == 0 && !p.from.ill.limits(p.from.ill.out) && !p.to.ill.limits(p.to.ill.in) {
 		p.transmit(f, 0)
 		return true
 	}
 	p.waiting[class].Push(waitingFrame{f, w.now})
-	if !p.pumping {
-		p.pump()
-	}
+	p.pump()
 	return true
 }
 

@@ -47,6 +47,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/machine"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/steplog"
 )
@@ -146,10 +147,13 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	if err := e.openStepLog(o); err != nil {
 		return nil, err
 	}
+	meter := machine.Start()
+	e.core.Trace.Meter = meter
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
 	if err != nil {
 		e.driver.Stop()
+		meter.Stop()
 		e.closeStepLog()
 		return nil, err
 	}
@@ -165,6 +169,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 			o.log.Error("the endpoint has stopped", "error", err)
 		}
 		e.workers.Stop()
+		meter.Stop()
 		stopAdmin()
 	})
 	return e, nil

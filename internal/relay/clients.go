@@ -15,7 +15,7 @@ import (
 // Role is what a client's certificate allows it to do.
 type Role uint8
 
-// A Watcher may only read tables and plans, and send echoes.
+// A Watcher may only read tables, plans and records, and send echoes.
 const (
 	Host Role = iota
 	Sibling
@@ -141,10 +141,10 @@ func (fw *Forwarder) permits(c *Client, f *wire.Frame) bool {
 	}
 	switch c.role {
 	case Host:
-		return (f.Kind() == wire.KindPacket || f.Kind() == wire.KindQuestion) && f.Hop() == 0 && f.Source().ID == c.id
+		return (f.Kind() == wire.KindPacket || f.Kind() == wire.KindQuestion || f.Kind() == wire.KindTraceAnswer) && f.Hop() == 0 && f.Source().ID == c.id
 	case Watcher:
 		echo, err := wire.Decode[wire.Echo](f.Body())
-		return f.Kind() == wire.KindEcho && f.Hop() == 0 && err == nil && !echo.Answer
+		return f.Hop() == 0 && (f.Kind() == wire.KindTraceQuestion || (f.Kind() == wire.KindEcho && err == nil && !echo.Answer))
 	case Controller:
 		return f.Kind() == wire.KindPlan && f.Hop() == 0
 	}

@@ -15,11 +15,16 @@ func (fw *Forwarder) echo(now time.Time, f *wire.Frame) {
 	case !echo.Answer:
 		fw.forward(now, echo.Answered(f))
 	default:
-		for _, c := range fw.clients {
-			if c.role == Watcher {
-				send(c, f.Clone())
-			}
-		}
+		fw.tellWatchers(f)
 	}
 	fw.absorbed(now, f, err)
+}
+
+// tellWatchers borrows f.
+func (fw *Forwarder) tellWatchers(f *wire.Frame) {
+	for _, c := range fw.clients {
+		if c.role == Watcher {
+			send(c, f.Clone())
+		}
+	}
 }

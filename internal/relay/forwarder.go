@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/trace"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -60,12 +61,13 @@ type Forwarder struct {
 	roll     uint32      // counts changes to hosts
 	status   wire.Status // scratch
 	stats    Stats
+	Trace    *trace.Recorder
 	draining bool
 	scatter  uint32 // a pseudo-random sequence
 }
 
 func newForwarder(v *view, c control) *Forwarder {
-	return &Forwarder{view: v, control: c, hosts: make(map[uint16]*Client)}
+	return &Forwarder{view: v, control: c, hosts: make(map[uint16]*Client), Trace: trace.NewRecorder(v.deadline)}
 }
 
 func (fw *Forwarder) widen(sites int) {
@@ -189,6 +191,14 @@ func (fw *Forwarder) deliver(now time.Time, f *wire.Frame) {
 	case wire.KindEcho:
 		fw.echo(now, f)
 		return
+	case wire.KindTraceAnswer:
+		fw.tellWatchers(f)
+		f.Release()
+		return
+	case wire.KindTraceQuestion:
+		if fw.takeTraceQuestion(now, f) {
+			return
+		}
 	}
 	host, size := fw.hosts[f.Dest().ID], len(f.B)
 	if f.ForEveryone() || f.Kind() == wire.KindAnswer { // the process that asked may not have the newest connection

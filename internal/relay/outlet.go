@@ -60,6 +60,7 @@ type Outlet struct {
 	active    bool      // this is one of the lanes that carry it
 	probing   bool      // the lead is waiting for the result
 	delivered meter
+	fates     fates
 
 	partner       uint8 // the far relay
 	partnerSickAt time.Time
@@ -262,6 +263,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.fw.stats.Link.Add(s.Sent)
 	o.delivered.bytes += s.Delivered
+	o.fates.add(s)
 	o.keep(now, s.Feedback)
 	o.judge(now, s)
 	o.beginTrial(now)

@@ -72,6 +72,7 @@ func (r *Relay) Reconfigure(relays []uint8, policies []mesh.Policy, uplink mesh.
 
 // Tick does all that is due.
 func (r *Relay) Tick(now time.Time) {
+	r.Trace.Tick(now, r.deadline, r.readCounters)
 	r.health.pulse.Woke(now.Sub(r.deadline))
 	r.lead.lateness.note(now.Sub(r.deadline))
 	r.deadline = now.Add(idleTick)

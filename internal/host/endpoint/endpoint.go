@@ -10,6 +10,7 @@ import (
 	"github.com/braid-net/braid/internal/host/stream"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/trace"
 )
 
 // Endpoint is not safe for concurrent use. After any call on it, or on anything
@@ -18,6 +19,7 @@ type Endpoint struct {
 	*transport.Transport
 	Streams     *stream.Mux
 	Collectives *collective.Engine
+	Trace       *trace.Recorder
 	// Dispatch, if set, tells workers to look for the collectives' tasks. Without it Flush does them.
 	Dispatch func()
 	// AddStatuses, if set, adds to a report what operators are to be told of jobs.
@@ -29,7 +31,9 @@ type Endpoint struct {
 // New returns an endpoint with no connections.
 func New(cfg transport.Config, siteNames []string, now time.Time) *Endpoint {
 	t := transport.New(cfg, now)
-	return &Endpoint{Transport: t, Streams: stream.New(t), Collectives: collective.New(t, siteNames, cfg.Rand)}
+	e := &Endpoint{Transport: t, Streams: stream.New(t), Collectives: collective.New(t, siteNames, cfg.Rand), Trace: trace.NewRecorder(now)}
+	e.Collectives.Trace = e.Trace
+	return e
 }
 
 // Flush starts the work on bytes that is waiting, and sends all that there is room for.
@@ -44,6 +48,7 @@ func (e *Endpoint) Flush(now time.Time) {
 
 // Tick does all that is due.
 func (e *Endpoint) Tick(now time.Time) {
+	e.Trace.Tick(now, e.Deadline(), e.readCounters)
 	e.Transport.Tick(now)
 	e.Streams.Tick(now)
 	e.Collectives.Tick(now)

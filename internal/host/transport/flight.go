@@ -64,12 +64,15 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 	if again {
 		m.Urgent = true
 		t.stats.Resent++
+		t.stats.ResentFor[m.resend]++
+		m.resend = mesh.Refused // unless something else fails it
 	} else if m.Owner != nil {
 		m.Owner.Sending(now)
 		if m.done {
 			return
 		}
 	}
+	t.stats.SentBytes += uint64(m.size)
 	if m.Urgent {
 		h.Flags |= wire.Urgent
 	}
@@ -189,6 +192,7 @@ func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 	if err != nil || f == nil || f.landed {
 		return
 	}
+	f.message.resend = mesh.Bounced
 	if at != t.cfg.Self.Site && at != f.message.To.Site {
 		f.message.bounces++
 		if f.message.bounces >= paceAfter || f.paced || t.atlas.Last(f.message.To.Site).OnlyCrowded(f.Path) {
@@ -243,6 +247,7 @@ func (t *Transport) rescue(now time.Time) {
 					left = false
 				}
 				if !working || !f.Relay.Alive() || overtaken || left || (now.Sub(f.sent) >= strandedAfter && f.message.bypass(r, p) != nil) {
+					f.message.resend = mesh.Rerouted
 					t.retry(now, f)
 				}
 			}
@@ -314,6 +319,7 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
 	m.failures++
+	m.resend = mesh.TimedOut
 	if m.peer.ways.Answered().After(f.sent) || m.peer.Heard().After(f.sent) {
 		f.struck = true
 		m.peer.ways.Missed(now, f.Way)

@@ -81,3 +81,18 @@ func (m *Message) heldOn(now time.Time, r *ways.Route) Hold {
 	}
 	return HeldForCredit
 }
+
+// Holds returns what is keeping collectives' chunks back now.
+func (t *Transport) Holds() (holds [Holds]bool) {
+	for _, o := range t.outboxes {
+		for mode := range Modes {
+			if q := &o.queues[wire.Collective][mode]; q.Len() > 0 {
+				holds[q.messages[0].held] = true
+			}
+		}
+	}
+	for _, p := range t.attended {
+		holds[HeldForLag] = holds[HeldForLag] || p.held.Len() > 0
+	}
+	return holds
+}

@@ -91,6 +91,7 @@ type Message struct {
 
 	done      bool
 	sent      bool
+	resend    mesh.Resend // why it is to be sent again
 	held      Hold
 	deferred  bool // until its receiver asks for it
 	failures  int
@@ -164,6 +165,9 @@ type Stats struct {
 	Resent     uint64 // messages sent again
 	Duplicates uint64 // messages received again
 	Rejected   uint64 // frames that failed a check
+
+	ResentFor [mesh.Resends]uint64
+	SentBytes uint64 // of messages, each time
 }
 
 // Transport is one endpoint's transport.

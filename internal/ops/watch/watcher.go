@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -34,6 +35,7 @@ type watcherCore struct {
 	*access.Client
 	deadline time.Time
 	echoes   map[uint64]chan<- time.Time
+	polls    map[*why.Poll]bool
 }
 
 func (c *watcherCore) Deadline() time.Time { return c.deadline }
@@ -46,7 +48,13 @@ func (c *watcherCore) Tick(now time.Time) {
 
 func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 	defer f.Release()
-	if c.Receive(now, relay, f) != nil || f.Kind() != wire.KindEcho {
+	if c.Receive(now, relay, f) != nil {
+		return
+	}
+	for p := range c.polls {
+		p.Receive(now, f)
+	}
+	if f.Kind() != wire.KindEcho {
 		return
 	}
 	if echo, err := wire.Decode[wire.Echo](f.Body()); err == nil && c.echoes[echo.Number] != nil {
@@ -60,7 +68,7 @@ func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher 
 	site := node.SiteID()
 	w := &Watcher{node: node, book: contact.NewBook(node, log)}
 	w.core = &watcherCore{Client: access.NewClient(site, node.Cluster.Width(), node.Cluster.RelayIDs(site), 0),
-		echoes: map[uint64]chan<- time.Time{}}
+		echoes: map[uint64]chan<- time.Time{}, polls: map[*why.Poll]bool{}}
 	w.driver = drive.New(w.core, nil)
 	w.stop = drive.Go(context.Background(), func(ctx context.Context) {
 		lan.Run(ctx, node, w.book, log, lan.Handler{

@@ -46,6 +46,9 @@ const (
 	KindQuestion                 // routed, host to a site's relays: a panel.Question
 	KindAnswer                   // routed, relay to host: a panel.Answer
 	KindPull                     // routed, a relay that has started to another, and back: a panel.Pull
+
+	KindTraceQuestion // routed, watcher to one host or relay: a trace.Question
+	KindTraceAnswer   // routed, back to all who watch at that site: a trace.Answer
 )
 
 // Class is a frame's priority in every queue.
@@ -186,7 +189,7 @@ func With(h Header, body []byte) *Frame {
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
-		f.Kind() < KindPacket || f.Kind() > KindPull || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		f.Kind() < KindPacket || f.Kind() > KindTraceAnswer || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
 	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan || f.Kind() >= KindQuestion) {

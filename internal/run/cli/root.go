@@ -33,6 +33,8 @@ func subcommands() []*cobra.Command {
 		newRelayCommand(),
 		newControllerCommand(),
 		newStatusCommand(),
+		newWhyCommand(),
+		newTraceCommand(),
 		newPathsCommand(),
 		newPingCommand(),
 		newPageCommand(),

@@ -54,6 +54,10 @@ func (q *inquiry) withJSON() *cobra.Command {
 
 // look attaches to the site's relays, and calls f once they have answered or had time to.
 func (q *inquiry) look(f func(*watch.Watcher, watch.Sight) error) error {
+	return q.attach((*watch.Watcher).Await, f)
+}
+
+func (q *inquiry) attach(await func(*watch.Watcher, context.Context) watch.Sight, f func(*watch.Watcher, watch.Sight) error) error {
 	node, err := config.LoadNode(q.nodeFile)
 	if err != nil {
 		return err
@@ -63,7 +67,7 @@ func (q *inquiry) look(f func(*watch.Watcher, watch.Sight) error) error {
 	watcher.AwaitNames(q.Context())
 	ctx, cancel := context.WithTimeout(q.Context(), secure.HandshakeTime)
 	defer cancel()
-	return f(watcher, watcher.Await(ctx))
+	return f(watcher, await(watcher, ctx))
 }
 
 // print writes value as JSON, or else what table writes, with its columns aligned.

@@ -22,6 +22,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
 	"github.com/braid-net/braid/internal/sys/limit"
+	"github.com/braid-net/braid/internal/sys/machine"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -94,6 +95,9 @@ func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected(
 func (r *Relay) Run(stop context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer r.driver.Stop()
+	meter := machine.Start()
+	defer meter.Stop()
+	r.driver.Do(func(time.Time) { r.core.Trace.Meter = meter })
 	defer drive.Every(contact.Period, func() {
 		r.driver.Do(r.diagnoseDiskLocked)
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })

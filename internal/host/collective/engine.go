@@ -24,6 +24,7 @@ import (
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/trace"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -38,6 +39,9 @@ const maxClosed = 16
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
+	// Trace, if set, keeps the steps.
+	Trace *trace.Recorder
+
 	*reduce.Host
 
 	transport    *transport.Transport

@@ -345,6 +345,8 @@ func (j *Job) Leave(now time.Time) {
 func (j *Job) Close() {
 	e := j.engine
 	if j.step != nil {
+		j.step.StopTiming(j.now)
+		j.record(j.step)
 		j.step.Detach()
 	}
 	j.lastLooks.End()

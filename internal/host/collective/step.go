@@ -260,7 +260,7 @@ func (s *Step) advance(now time.Time) {
 		s.copyResults()
 	}
 	if digest, done := s.attempt.Done(); done && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
-		s.voted = true
+		s.voted, s.stopwatch.voted = true, now
 		s.stopwatch.endWait(now, mesh.Awaited{})
 		s.job.ledger.Vote(now, s.number, commit.Digest(digest), s.labels)
 	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
@@ -293,6 +293,7 @@ func (s *Step) end(outcome commit.Outcome) {
 	j := s.job
 	s.StopTiming(j.now)
 	s.decided, s.outcome, j.step = true, outcome, nil
+	j.record(s)
 	s.Detach()
 	if outcome.Committed {
 		s.attempt.Commit()

@@ -63,6 +63,8 @@ type stopwatch struct {
 	Timing
 	looked time.Time // when the ledger was last asked
 
+	sealed, held, voted time.Time // for the record: see trace.go
+
 	// The present wait.
 	moved   time.Time // when it began
 	charged time.Duration
@@ -134,14 +136,20 @@ func (s *Step) timeSubmit(now time.Time, inputBytes int) {
 func (s *Step) timeResults(now time.Time) {
 	if !s.pending() {
 		s.stopwatch.endWait(now, mesh.Awaited{})
+		s.stopwatch.held = now
 	}
 }
 
 func (s *Step) timeSeal(now time.Time) {
-	switch w := s.stopwatch; {
-	case s.sealed || s.decided:
+	w := s.stopwatch
+	if s.sealed || s.decided {
+		return
+	}
+	w.sealed = now
+	switch {
 	case len(s.ops) == 0:
 		w.enter(now)
+		w.held = now
 	case !s.pending():
 		w.Idle = now.Sub(w.moved)
 		w.endWait(now, mesh.Awaited{})

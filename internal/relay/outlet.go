@@ -263,7 +263,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.fw.stats.Link.Add(s.Sent)
 	o.delivered.bytes += s.Delivered
-	o.fates.add(s)
+	o.fates.report(s)
 	o.keep(now, s.Feedback)
 	o.judge(now, s)
 	o.beginTrial(now)

@@ -34,15 +34,22 @@ func (fw *Forwarder) takeTraceQuestion(now time.Time, f *wire.Frame) bool {
 }
 
 // fates counts the bytes of a lane's packets that have arrived or been lost.
-type fates struct{ all, lost float64 }
+type fates struct{ all, lost, lossy float64 }
 
-func (f *fates) add(s lane.State) {
+func (f *fates) add(sent, lost float64) {
+	f.all, f.lost = f.all+sent, f.lost+lost
+	if lost > sent/20 {
+		f.lossy += sent
+	}
+}
+
+func (f *fates) report(s lane.State) {
 	for _, slot := range s.Feedback.Slots {
-		f.all, f.lost = f.all+slot.Sent, f.lost+slot.Lost
+		f.add(slot.Sent, slot.Lost)
 	}
 	if s.Feedback.Payload == 0 && s.Loss < 1 { // the kernel paces it, and tells only a share
 		sent := float64(s.Delivered) / (1 - s.Loss)
-		f.all, f.lost = f.all+sent, f.lost+sent*s.Loss
+		f.add(sent, sent*s.Loss)
 	}
 }
 
@@ -55,8 +62,8 @@ func (r *Relay) readCounters(reading *trace.Reading) (busy bool) {
 	for to, o := range r.outlets {
 		var l trace.Lane
 		l[trace.Up], l[trace.Waiting] = trace.Level(o.state.Up), trace.Level(o.queued > 0)
-		l[trace.Capacity], l[trace.Trip] = r.rows[r.cfg.Site].Links[to].Capacity, l[trace.Up]*o.trip().Seconds()
-		l[trace.Carried], l[trace.Packets], l[trace.Lost] = float64(r.stats.Sent[to]), o.fates.all, o.fates.lost
+		l[trace.Capacity], l[trace.Carried] = r.rows[r.cfg.Site].Links[to].Capacity, float64(r.stats.Sent[to])
+		l[trace.Packets], l[trace.Lost], l[trace.Lossy] = o.fates.all, o.fates.lost, o.fates.lossy
 		n[trace.SentBytes] += l[trace.Carried]
 		reading.Lanes = append(reading.Lanes, l)
 	}

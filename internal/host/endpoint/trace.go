@@ -36,6 +36,7 @@ func (e *Endpoint) readCounters(r *trace.Reading) (busy bool) {
 	r.Node[trace.Computing] = trace.Level(tasks > 0)
 	r.Node[trace.Queued] = trace.Level(holds[transport.HeldForCredit] || holds[transport.HeldForRoute])
 	r.Node[trace.Throttled] = trace.Level(holds[transport.HeldForPace] || holds[transport.HeldForWindow] || holds[transport.HeldForLag])
+	r.Node[trace.Lagging] = trace.Level(e.Access.Table.Lag(e.Self()).Wait > 0)
 	r.Node[trace.Backed] = r.ReadPorts(e.Access.Set)
 	r.Node[trace.SentBytes], r.Node[trace.Duplicates] = float64(stats.SentBytes), float64(stats.Duplicates)
 	for reason, count := range stats.ResentFor {

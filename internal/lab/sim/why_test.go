@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -195,7 +196,11 @@ var causes = []struct {
 	}},
 	{"starved host", func(s *script, _ *pacedJob, _ healthy) string {
 		m := s.anyHost()
-		s.starve(m, s.share(0.5, 0.95))
+		if s.chance(0.5) {
+			s.starve(m, s.share(0.5, 0.95))
+		} else {
+			s.sicken(m, scenario.Illness{Stolen: s.share(0.6, 0.9)})
+		}
 		return m.String()
 	}},
 	{"slow relay", func(s *script, _ *pacedJob, h healthy) string {
@@ -236,7 +241,22 @@ func unevenCluster(r *rand.Rand) config {
 	return cfg
 }
 
-// trial is what came of one planted cause.
+// crowd stops a machine for a fifth of the time, in short spells, until it is starved outright.
+func (s *script) crowd(m *machine) {
+	draw := func() time.Duration { return time.Duration(s.rand.ExpFloat64() * float64(3*time.Millisecond)) }
+	s.after(4*draw(), func() {
+		if m.ill.spell > 0 {
+			return
+		}
+		m.process.paused = true
+		s.after(draw(), func() {
+			s.wake(m.process)
+			s.crowd(m)
+		})
+	})
+}
+
+// causeTrial is what came of one planted cause.
 type causeTrial struct {
 	cause, planted string
 	report         *why.Report
@@ -259,25 +279,31 @@ func plantCause(t *testing.T, seed uint64) causeTrial {
 	s.bootUntilReady()
 	if s.chance(0.25) { // every machine is a little crowded
 		for _, p := range slices.Concat(s.live(hostRole), s.live(relayRole)) {
-			s.stall(p.machine, 3*time.Millisecond)
+			s.crowd(p.machine)
 		}
 	}
 	compute := s.between(200*time.Millisecond, 2*time.Second)
-	size := int(float64(len(s.hosts))*s.share(0.4e6, 1.2e6)) / s.hosts[0] &^ 63
+	size := int(float64(len(s.hosts))*s.share(0.3e6, 0.8e6)) / s.hosts[0] &^ 63
 	j := s.trainEvenly(size, compute, compute/20)
-	s.commits(j.job, 3)
+	s.commits(j.job, 2)
 	h := s.measureStep(j)
 	s.wait(s.between(0, compute+h.took))
-	cause, first := causes[seed%uint64(len(causes))], j.commits
+	cause, first, plantedAt := causes[seed%uint64(len(causes))], j.commits, s.now
 	c := causeTrial{cause: cause.name, planted: cause.plant(s, j, h)}
 	s.commits(j.job, 3)
 	s.wait(time.Second)
-	slowest := slices.MaxFunc([]uint64{first, first + 1, first + 2}, func(a, b uint64) int { return cmp.Compare(j.took[a], j.took[b]) })
+	steps := []uint64{first, first + 1, first + 2}
+	if j.began[first] < plantedAt && j.took[first] < h.took*6/5 { // it may have been all but over
+		steps = steps[1:]
+	}
+	slowest := slices.MaxFunc(steps, func(a, b uint64) int { return cmp.Compare(j.took[a], j.took[b]) })
 	c.slowed = j.took[slowest].Seconds() / h.took.Seconds()
 	if s.chance(0.25) {
 		s.kill(s.controllers[0])
 	}
-	reports, err := s.lookFrom(s.anySite()).inquiry().Explain(stepNumber(slowest))
+	q := s.lookFrom(s.anySite()).inquiry()
+	defer why.ZZRecord(q, seed, c.cause, c.planted, c.slowed, slowest)() //ZZ
+	reports, err := q.Explain(stepNumber(slowest))
 	s.expect(err == nil, "seed %d: %v", seed, err)
 	c.report = reports[0]
 	return c

@@ -18,7 +18,7 @@ const (
 	// A trainer is late by at least lateShare of the step's own time.
 	lateShare = 0.25
 	// A step is slower than usual if it takes slowerBy times as long.
-	slowerBy = 1.15
+	slowerBy = 1.1
 )
 
 // Kind is a kind of cause.
@@ -67,9 +67,9 @@ const (
 func (s *step) blame(r *Report, links []*link) {
 	const most = 8
 	machines := s.starved()
-	machines = append(machines, s.slowNetworks(machines)...)
-	machines = append(machines, s.troubledRelays(links, machines)...)
-	findings := slices.Concat(s.awaited(), s.late(), machines, s.troubledLinks(links, machines))
+	machines = append(machines, s.slowNetworks(links, machines)...)
+	machines = append(machines, s.missedRelays(machines)...)
+	findings := slices.Concat(s.awaited(), s.unheard(), s.late(), machines, s.troubledLinks(links, machines))
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(trace.Level(a.aside), trace.Level(b.aside)), cmp.Compare(b.weight, a.weight))
 	})
@@ -83,10 +83,16 @@ func (s *step) blame(r *Report, links []*link) {
 // slower reports whether the step took longer than those before it, or there were none.
 func (s *step) slower() bool { return s.sync() >= slowerBy*s.usualSync() }
 
+func (s *step) hangs() bool {
+	return slices.ContainsFunc(s.hosts, func(p *part) bool { return p.job.Hangs })
+}
+
 // acquit says why nothing is accused.
 func (s *step) acquit() string {
 	usual := s.usualSync()
 	switch told := s.bestInformed(); {
+	case s.open() && !s.hangs():
+		return "the step is under way, and no host, relay or link stands out"
 	case s.open() && told.Reason != "" && told.Outcome == trace.Open:
 		return fmt.Sprintf("cannot tell: no machine or link stands out. %s waits for %s: %s", s.nameOf(told.Subject), s.name(told.Blamed), told.Reason)
 	case len(s.silent) > 0:
@@ -140,6 +146,31 @@ func (s *step) awaited() []Finding {
 			"the trainer of %s has not asked for the commit", "the trainers of %s have not asked for the commit")...)
 	}
 	return findings
+}
+
+// unheard finds a silent host whose groups came far behind in a step that was slow. One that is short enough of processors cannot answer either.
+func (s *step) unheard() []Finding {
+	const far = 1.5
+	hosts := those(s.silent, func(n mesh.Subject) bool { return n.Role == mesh.HostRole })
+	if len(hosts) != 1 || s.usualSync() == 0 || s.sync() < far*s.usualSync() {
+		return nil
+	}
+	var heard []uint32 // the silent one has the rest
+	for _, p := range s.hosts {
+		if p.Site == hosts[0].Site && p.Subject != hosts[0] {
+			heard = append(heard, p.Groups...)
+		}
+	}
+	for _, p := range s.hosts {
+		beside := slices.ContainsFunc(p.Groups, func(g uint32) bool { return !slices.Contains(heard, g) })
+		if !beside && far*s.since(p, p.Voted) > s.sync() {
+			return nil
+		}
+	}
+	if len(heard) == 0 { // all are in its groups, so they tell nothing
+		return nil
+	}
+	return []Finding{s.found(Silent, hosts[0], linkWeight-0.5, "is the likely cause: it does not answer, and all that it had no part in was done long before")}
 }
 
 // ready returns when a trainer had done its part: it had entered the step, and did not keep its host's vote waiting.

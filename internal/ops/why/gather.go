@@ -22,8 +22,6 @@ const (
 	DefaultPatience = time.Second
 	// MaxSteps is how many one inquiry may cover.
 	MaxSteps = 100
-	// A step that has waited for hangTime is the one that an operator means.
-	hangTime = 2 * time.Second
 	// Of a step that hangs, only the last hangWindow is looked at.
 	hangWindow = 10 * time.Second
 	// historians is how many relays of each site are asked what its links used to carry.
@@ -136,7 +134,7 @@ func (q *Inquiry) gather(choice Choice) ([]*step, error) {
 	numbers := []uint64{job.Large}
 	if choice.Steps != nil {
 		numbers = choice.Steps(job.First, job.Last)
-	} else if job.Waited >= hangTime || job.Steps == 1 {
+	} else if job.Hangs || job.Steps == 1 {
 		numbers = []uint64{job.Last}
 	}
 	if len(numbers) > MaxSteps {
@@ -213,7 +211,7 @@ func (m *merged) add(j trace.Job, active time.Time) {
 		m.Job, m.active = j, active
 	}
 	if old.Steps > 0 && old.Joined == j.Joined {
-		m.First, m.Waited = min(old.First, j.First), max(old.Waited, j.Waited)
+		m.First, m.Hangs = min(old.First, j.First), old.Hangs || j.Hangs
 		if j.Joined {
 			m.Last = max(old.Last, j.Last)
 		}
@@ -225,7 +223,7 @@ func chooseJob(jobs []merged) trace.Job {
 	const lately = 5 * time.Minute
 	latest := slices.MaxFunc(jobs, func(a, b merged) int { return a.active.Compare(b.active) }).active
 	rank := func(j merged) []float64 {
-		return []float64{trace.Level(j.Steps > 0), trace.Level(j.Waited >= hangTime), trace.Level(j.Joined),
+		return []float64{trace.Level(j.Steps > 0), trace.Level(j.Hangs), trace.Level(j.Joined),
 			trace.Level(latest.Sub(j.active) < lately), float64(j.LargeBytes), -latest.Sub(j.active).Seconds()}
 	}
 	return slices.MaxFunc(jobs, func(a, b merged) int { return slices.Compare(rank(a), rank(b)) }).Job

@@ -1,6 +1,7 @@
 package why
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -102,15 +103,31 @@ type connection struct {
 	backed float64 // the share of the step for which it was backed up
 }
 
+// connections returns a node's. That chunks were slow to reach a host is known, but not from which relay: the one that had most trouble stands in.
+func (s *step) connections(p *part) (all []connection) {
+	var outbound float64
+	for id, port := range p.sync.Ports {
+		backed := p.sync.Node.Per(port[trace.Backlog])
+		all, outbound = append(all, connection{p, mesh.RelaySubject(p.Site, uint8(id)), backed}), max(outbound, backed)
+	}
+	relays := those(s.relays, func(r *part) bool { return r.Site == p.Site })
+	if lagged := p.sync.Node.Mean(trace.Lagging); lagged > 2*outbound && len(relays) > 0 {
+		slices.SortStableFunc(relays, func(a, b *part) int {
+			return cmp.Compare(b.sync.Node.Mean(trace.Backed), a.sync.Node.Mean(trace.Backed))
+		})
+		all = append(all, connection{p, relays[0].Subject, lagged})
+	}
+	return all
+}
+
 // slowNetworks finds the machines whose own networks held them back. A connection that is backed up has two ends, so
 // the one at which most meet is accused first, and explains those. So do the machines that are known to be in trouble.
-func (s *step) slowNetworks(known []Finding) (findings []Finding) {
+func (s *step) slowNetworks(links []*link, known []Finding) (findings []Finding) {
 	var all []connection
 	var worst []float64
 	for _, p := range counted(slices.Concat(s.hosts, s.relays)) {
 		most := 0.0
-		for id, port := range p.sync.Ports {
-			c := connection{p, mesh.RelaySubject(p.Site, uint8(id)), p.sync.Node.Per(port[trace.Backlog])}
+		for _, c := range s.connections(p) {
 			most = max(most, c.backed)
 			if c.backed > 0 && !accused(known, p.Subject) && !accused(known, c.to) {
 				all = append(all, c)
@@ -122,7 +139,7 @@ func (s *step) slowNetworks(known []Finding) (findings []Finding) {
 	}
 	usual := quantile(worst, 0.25) // a slow relay holds up all the hosts of its site
 	for {
-		p, ends := s.busiestEnd(all)
+		p, ends := s.busiestEnd(all, links)
 		if p == nil {
 			return findings
 		}
@@ -135,8 +152,8 @@ func (s *step) slowNetworks(known []Finding) (findings []Finding) {
 }
 
 // busiestEnd returns the machine whose connections were backed up longest in all, and for how long each was; nil if there are none.
-// If that is one connection, the end is at fault whose partner had others that were clear.
-func (s *step) busiestEnd(all []connection) (end *part, backed []float64) {
+// Between a host and a relay that have no others backed up, the relay is at fault only if its site's links suffered too, and it had no other host.
+func (s *step) busiestEnd(all []connection, links []*link) (end *part, backed []float64) {
 	sums, lists := map[mesh.Subject]float64{}, map[mesh.Subject][]float64{}
 	for _, c := range all {
 		for _, n := range []mesh.Subject{c.from.Subject, c.to} {
@@ -146,8 +163,12 @@ func (s *step) busiestEnd(all []connection) (end *part, backed []float64) {
 	var most float64
 	for _, p := range slices.Concat(s.hosts, s.relays) {
 		sum := sums[p.Subject]
-		if sum > 0 && p.Role == mesh.RelayRole && !s.hasSeveralHosts(p.Site) {
-			sum *= 1.01
+		if sum > 0 && p.Role == mesh.RelayRole {
+			const edge = 1.25
+			sum /= edge
+			if !s.hasSeveralHosts(p.Site) && suffered(links, p.Site) {
+				sum *= edge * edge
+			}
 		}
 		if sum > most {
 			end, most = p, sum
@@ -163,23 +184,22 @@ func (s *step) hasSeveralHosts(site mesh.Site) bool {
 	return len(those(s.hosts, func(p *part) bool { return p.Site == site })) > 1
 }
 
-// troubledRelays finds those that their hosts lost in the step.
-func (s *step) troubledRelays(_ []*link, known []Finding) (findings []Finding) {
-	type tally struct{ missed, before float64 }
+// missedRelays finds those that their hosts lost in the step.
+func (s *step) missedRelays(known []Finding) (findings []Finding) {
 	var relays []mesh.Subject
-	tallies := map[mesh.Subject]tally{}
+	longest := map[mesh.Subject]float64{}
 	for _, p := range counted(s.hosts) {
 		for id, port := range p.sync.Ports {
 			relay := mesh.RelaySubject(p.Site, uint8(id))
-			if port[trace.Silent] > 0 && tallies[relay] == (tally{}) {
+			if port[trace.Silent] > 0 && longest[relay] == 0 {
 				relays = append(relays, relay)
 			}
-			tallies[relay] = tally{missed: max(tallies[relay].missed, p.sync.Node.Per(port[trace.Silent]))}
+			longest[relay] = max(longest[relay], p.sync.Node.Per(port[trace.Silent]))
 		}
 	}
 	for _, relay := range relays {
-		if missed := tallies[relay].missed; missed*s.sync() >= leastDelay && !accused(known, relay) {
-			f := s.found(Silent, relay, linkWeight+1+missed/2, "did not answer its hosts for %.0f%% of the step", 100*missed)
+		if missed := longest[relay]; missed*s.sync() >= leastDelay && !accused(known, relay) {
+			f := s.found(Silent, relay, linkWeight+1.5+missed/4, "did not answer its hosts for %.0f%% of the step", 100*missed)
 			f.aside = !s.slower()
 			findings = append(findings, f)
 		}

@@ -30,6 +30,7 @@ const (
 	Computing        // 1 while a host has chunks that wait for a worker
 	Queued           // 1 while it has chunks that wait for room on a link
 	Throttled        // 1 while a host holds chunks back for a path's window or pace, or for a peer that is behind
+	Lagging          // 1 while a host's site says that chunks are slow to pass between it and a relay, either way
 	Backed           // the share of its connections within the site that are backed up; of a relay, those to hosts
 
 	Stalled    // seconds by which its timers were late
@@ -62,11 +63,11 @@ const (
 	Up       = iota // 1 while it works
 	Capacity        // of its whole link, as the site's lead reckons it, in bytes a second
 	Waiting         // 1 while chunks wait for it
-	Trip            // the seconds that a round trip takes, while it works
 
 	Carried // bytes of frames that it took
 	Packets // bytes of packets whose fate is known
 	Lost    // and of those that were lost
+	Lossy   // and of those that were sent in a slot that lost over a twentieth: nearly all, unless losses come in bursts
 
 	laneCounters
 	laneLevels = Carried

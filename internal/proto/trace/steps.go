@@ -15,6 +15,7 @@ const (
 	MaxGroups = 32
 	// A job's size is that of the largest of its last recentSteps.
 	recentSteps = 64
+	hangTime    = time.Second
 )
 
 // Outcome is how a step ended at one host.
@@ -76,9 +77,8 @@ type Job struct {
 	Large      uint64
 	LargeBytes int
 	Active     time.Duration `wire:"exact"` // when a step last began or ended
-	// Waited is how long the last step has been waiting for other hosts, if it is open.
-	Waited time.Duration `wire:"exact"`
-	Joined bool          // it has not been closed
+	Hangs      bool          // the last step is open, and has waited for other hosts for twice as long as the large one took, and hangTime
+	Joined     bool          // it has not been closed
 }
 
 // Live is a job that is open now.
@@ -177,19 +177,17 @@ func (s *Steps) describe(now time.Duration, name string, live []Live) Job {
 	}
 	last := steps[len(steps)-1]
 	job.First, job.Last, job.Large, job.Active = steps[0].Number, last.Number, last.Number, max(last.Began, last.Ended)
-	if last.Outcome == Open && open != nil {
+	if last.Outcome == Open {
 		steps = steps[:len(steps)-1]
-		if open.Waiting {
-			job.Waited = now - last.Entered
-		}
 	}
-	most := 0
+	most, took := 0, time.Duration(0)
 	for _, step := range steps[max(len(steps)-recentSteps, 0):] {
 		most = max(most, step.InputBytes)
 		if 2*step.InputBytes >= most {
-			job.Large, job.LargeBytes = step.Number, step.InputBytes
+			job.Large, job.LargeBytes, took = step.Number, step.InputBytes, step.Ended-step.Entered
 		}
 	}
+	job.Hangs = open != nil && open.Waiting && now-last.Entered >= max(2*took, hangTime)
 	return job
 }
 

@@ -49,6 +49,7 @@ type Options struct {
 	Timeout      time.Duration // the limit on starting up, and on one step with its retries
 	Clusters     int           // independent ones, which run the scenario at once on the same links
 	TraceFile    string
+	Why          bool // ask the nodes where the time went, after the last step
 
 	// Each of several clusters is run with these set.
 	contest      *contest

@@ -3,14 +3,12 @@ package lab
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"sync"
 
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/ops/watch"
 	"github.com/braid-net/braid/internal/sys/admin"
-	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // servePage serves the live page on addr, outside the lab's network; "" serves
@@ -20,19 +18,15 @@ func servePage(c *cluster.Cluster, addr string, observer *watch.Observer, displa
 	if addr == "" {
 		return func() {}, nil
 	}
-	node, err := config.LoadNode(c.Nodes()[0].File)
-	if err != nil {
-		return nil, err
-	}
-	machine, err := c.Network().AddNode(node.Site)
-	if err != nil {
-		return nil, err
-	}
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("--page: %w", err)
 	}
-	watcher := watch.Attach(node, machine, slog.New(slog.DiscardHandler))
+	watcher, err := attachWatcher(c)
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var observing sync.WaitGroup
 	observing.Go(func() { observer.Run(ctx, watcher.Look) })

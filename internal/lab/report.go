@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
 	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
@@ -65,6 +66,7 @@ type Report struct {
 	Clusters   []ClusterShare     `json:"clusters,omitempty"` // with --clusters
 	Tenants    []wan.TenantShare  `json:"tenants,omitempty"`
 	Incidents  []watch.Incident   `json:"incidents,omitempty"` // what the page showed, if there was one
+	Why        []*why.Report      `json:"why,omitempty"`       // with Options.Why
 	Links      []Link             `json:"links"`
 	Lateness   Lateness           `json:"lateness"`
 }

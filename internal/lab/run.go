@@ -98,6 +98,9 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 		r.report.StartupS = time.Since(began).Seconds()
 		r.display.ready(r.report)
 		err = r.steps(ctx)
+		if options.Why && ctx.Err() == nil {
+			err = errors.Join(err, r.explain(ctx))
+		}
 	}
 	if stopPage != nil {
 		stopPage()

@@ -65,6 +65,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
 	flags.StringVar(&reportFile, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.TraceFile, "trace", "", "write every link's true state, each 50 ms, to this CSV `file`")
+	flags.BoolVar(&options.Why, "why", false, "after the last step, show where the time went, as braid why does")
 	cli.RefuseEmpty(flags, "rings", "steps")
 	cli.CompleteFlag(cmd, "schedule", "auto", "ring", "trees")
 	cli.CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")

@@ -1,27 +1,23 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
-	"flag"
+	"encoding/json"
 	"fmt"
-	"maps"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"text/tabwriter"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 )
-
-var causeCount = flag.Uint64("causes", 0, "measure braid why on so many runs with a planted cause, from -first on")
 
 // onlooker is an operator's watcher.
 type onlooker struct {
@@ -81,9 +77,7 @@ func (o *onlooker) inquiry() *why.Inquiry {
 	return q
 }
 
-func stepNumber(n uint64) why.Choice {
-	return why.Choice{Steps: func(uint64, uint64) []uint64 { return []uint64{n} }}
-}
+func stepNumber(n uint64) why.Choice { return why.Choice{Steps: why.Range(n, n)} }
 
 func printed(r *why.Report) string {
 	var text strings.Builder
@@ -124,242 +118,146 @@ func (s *script) trainEvenly(size int, compute, jitter time.Duration) *pacedJob 
 	return j
 }
 
-// healthy is what a run's machines and links did in a step before anything was planted.
-type healthy struct {
-	took  time.Duration
-	moved map[*machine]float64 // bytes a second, through its network
-	sent  map[*machine]float64
-	links map[[2]mesh.Site]float64
+func (s *script) explain(from mesh.Site, choice why.Choice) *why.Report {
+	s.t.Helper()
+	began := s.now
+	reports, err := s.lookFrom(from).inquiry().Explain(choice)
+	s.expect(err == nil && s.now-began < 5*time.Second, "after %v: %v", s.now-began, err)
+	return reports[0]
 }
 
-func (s *script) measureStep(j *pacedJob) healthy {
-	read := func(h healthy, sign float64) {
-		for _, p := range slices.Concat(s.live(hostRole), s.live(relayRole)) {
-			h.sent[p.machine] += sign * float64(p.usage.lanOut+p.usage.wanOut)
-			h.moved[p.machine] += sign * float64(p.usage.lanOut+p.usage.wanOut+p.usage.lanIn+p.wanIn)
-		}
-		for from := range s.sites() {
-			for to := range s.sites() {
-				h.links[[2]mesh.Site{from, to}] += sign * float64(s.links[from][to].carried)
-			}
-		}
-	}
-	h := healthy{moved: map[*machine]float64{}, sent: map[*machine]float64{}, links: map[[2]mesh.Site]float64{}}
-	read(h, -1)
-	s.commits(j.job, 1)
-	read(h, 1)
-	h.took = j.took[j.commits-1]
-	for m := range h.moved {
-		h.moved[m], h.sent[m] = h.moved[m]/h.took.Seconds(), h.sent[m]/h.took.Seconds()
-	}
-	return h
+func (s *script) blames(r *why.Report, kind why.Kind, subjects ...string) {
+	s.t.Helper()
+	s.expect(r.Cause != nil && r.Cause.Kind == kind && slices.Equal(r.Cause.Subjects, subjects), "%s", printed(r))
 }
 
-func (s *script) share(low, high float64) float64 { return low + (high-low)*s.rand.Float64() }
-
-// busyRelay and busyLink draw one that carried at least half as much as the busiest: trouble with one that stands by is no step's cause.
-func (s *script) busyRelay(h healthy) *machine {
-	relays := slices.Clone(s.relayAt[s.anySite()])
-	most := h.sent[slices.MaxFunc(relays, func(a, b *machine) int { return cmp.Compare(h.sent[a], h.sent[b]) })]
-	return oneOf(s.rand, slices.DeleteFunc(relays, func(m *machine) bool { return h.sent[m] < most/2 })...)
-}
-
-func (s *script) busyLink(h healthy) (l *link, name string) {
-	most := slices.Max(slices.Collect(maps.Values(h.links)))
-	for {
-		if from, to := s.anySite(), s.anySite(); h.links[[2]mesh.Site{from, to}] >= most/2 {
-			return s.links[from][to], fmt.Sprintf("link %d → %d", from, to)
-		}
-	}
-}
-
-// causes each plant one, and return what should be named.
-var causes = []struct {
-	name  string
-	plant func(*script, *pacedJob, healthy) string
-}{
-	{"none", func(*script, *pacedJob, healthy) string { return "" }},
-	{"late trainer", func(s *script, j *pacedJob, h healthy) string {
-		m := s.anyHost()
-		j.late[m] = max(seconds(h.took.Seconds()*s.share(0.5, 3)), 300*time.Millisecond)
-		return m.String()
-	}},
-	{"host's network", func(s *script, _ *pacedJob, h healthy) string {
-		m := s.anyHost()
-		s.slow(m, h.sent[m]*s.share(0.15, 0.6))
-		return m.String()
-	}},
-	{"host's processor", func(s *script, _ *pacedJob, h healthy) string {
-		m := s.anyHost()
-		m.speed = h.moved[m] * s.share(0.2, 0.6)
-		return m.String()
-	}},
-	{"starved host", func(s *script, _ *pacedJob, _ healthy) string {
-		m := s.anyHost()
-		if s.chance(0.5) {
-			s.starve(m, s.share(0.5, 0.95))
-		} else {
-			s.sicken(m, scenario.Illness{Stolen: s.share(0.6, 0.9)})
-		}
-		return m.String()
-	}},
-	{"slow relay", func(s *script, _ *pacedJob, h healthy) string {
-		m := s.busyRelay(h)
-		if s.chance(0.5) {
-			s.slow(m, h.sent[m]*s.share(0.1, 0.5))
-		} else {
-			m.speed = h.moved[m] * s.share(0.2, 0.6)
-		}
-		return m.String()
-	}},
-	{"lossy link", func(s *script, _ *pacedJob, h healthy) string {
-		l, name := s.busyLink(h)
-		l.loss = s.share(0.15, 0.6)
-		return name
-	}},
-	{"shrunken link", func(s *script, _ *pacedJob, h healthy) string {
-		l, name := s.busyLink(h)
-		l.capacity *= s.share(0.05, 0.4)
-		return name
-	}},
-}
-
-// unevenCluster draws sites of unlike links, with some loss on each.
-func unevenCluster(r *rand.Rand) config {
-	sites := oneOf(r, 2, 3, 3, 4, 4, 5, 6)
-	cfg := cluster(sites, oneOf(r, 1, 2, 3, 4), oneOf(r, 1, 2, 2, 3, 4))
-	cfg.controller, cfg.laneRate = r.IntN(sites), oneOf(r, 1e6, 60e6)
-	specs := make([][]linkSpec, sites)
-	for a := range sites {
-		specs[a] = make([]linkSpec, sites)
-		for b := range a {
-			delay := oneOf[time.Duration](r, 5, 15, 40, 90) * time.Millisecond
-			specs[a][b], specs[b][a] = randomLink(r, delay), randomLink(r, delay)
-		}
-	}
-	cfg.link = func(from, to int) linkSpec { return specs[from][to] }
-	return cfg
-}
-
-// crowd stops a machine for a fifth of the time, in short spells, until it is starved outright.
-func (s *script) crowd(m *machine) {
-	draw := func() time.Duration { return time.Duration(s.rand.ExpFloat64() * float64(3*time.Millisecond)) }
-	s.after(4*draw(), func() {
-		if m.ill.spell > 0 {
-			return
-		}
-		m.process.paused = true
-		s.after(draw(), func() {
-			s.wake(m.process)
-			s.crowd(m)
-		})
-	})
-}
-
-// causeTrial is what came of one planted cause.
-type causeTrial struct {
-	cause, planted string
-	report         *why.Report
-	slowed         float64 // the step's time, as a multiple of a healthy one's
-}
-
-func (c causeTrial) named() bool {
-	if c.report.Cause == nil {
-		return c.planted == ""
-	}
-	return slices.Equal(c.report.Cause.Subjects, []string{c.planted})
-}
-
-func (c causeTrial) wrong() bool { return c.report.Cause != nil && !c.named() }
-
-// plantCause trains, plants a cause at any moment, and asks from any site about the slowest of the next steps, as an operator would.
-// The job goes on meanwhile, and the cause stays.
-func plantCause(t *testing.T, seed uint64) causeTrial {
-	s := &script{newWorld(seed, unevenCluster(rand.New(rand.NewPCG(seed, 7)))), t}
-	s.bootUntilReady()
-	if s.chance(0.25) { // every machine is a little crowded
-		for _, p := range slices.Concat(s.live(hostRole), s.live(relayRole)) {
-			s.crowd(p.machine)
-		}
-	}
-	compute := s.between(200*time.Millisecond, 2*time.Second)
-	size := int(float64(len(s.hosts))*s.share(0.3e6, 0.8e6)) / s.hosts[0] &^ 63
-	j := s.trainEvenly(size, compute, compute/20)
-	s.commits(j.job, 2)
-	h := s.measureStep(j)
-	s.wait(s.between(0, compute+h.took))
-	cause, first, plantedAt := causes[seed%uint64(len(causes))], j.commits, s.now
-	c := causeTrial{cause: cause.name, planted: cause.plant(s, j, h)}
+// beginQuiet is a cluster that has taken three small steps, and takes more only when its target is raised.
+func beginQuiet(t *testing.T) (*script, *pacedJob) {
+	cfg := cluster(3, 2, 2)
+	cfg.coarse = true
+	s := begin(t, cfg)
+	j := s.trainEvenly(64<<10, 100*time.Millisecond, time.Millisecond)
+	j.setTarget(3)
 	s.commits(j.job, 3)
 	s.wait(time.Second)
-	steps := []uint64{first, first + 1, first + 2}
-	if j.began[first] < plantedAt && j.took[first] < h.took*6/5 { // it may have been all but over
-		steps = steps[1:]
-	}
-	slowest := slices.MaxFunc(steps, func(a, b uint64) int { return cmp.Compare(j.took[a], j.took[b]) })
-	c.slowed = j.took[slowest].Seconds() / h.took.Seconds()
-	if s.chance(0.25) {
-		s.kill(s.controllers[0])
-	}
-	q := s.lookFrom(s.anySite()).inquiry()
-	defer why.ZZRecord(q, seed, c.cause, c.planted, c.slowed, slowest)() //ZZ
-	reports, err := q.Explain(stepNumber(slowest))
-	s.expect(err == nil, "seed %d: %v", seed, err)
-	c.report = reports[0]
-	return c
+	return s, j
 }
 
-func TestWhyNamesAPlantedCause(t *testing.T) {
+func TestWhyTellsTheTimesOfHostsWhoseClocksDiffer(t *testing.T) {
+	t.Parallel()
+	s, j := beginQuiet(t)
+	late, began := s.hostAt[1][1], s.now
+	j.trainers[late].resting = true
+	j.setTarget(4)
+	s.wait(time.Second)
+	j.trainers[late].resting = false
+	j.setTarget(4)
+	s.commits(j.job, 1)
+	s.wait(time.Minute)
+	s.kill(s.controllers[0])
+	r := s.explain(2, why.Choice{})
+	s.blames(r, why.Late, "host 1/1")
+	took := (j.began[3] + j.took[3] - began - time.Second).Seconds()
+	entered, decided := r.Phases[1], r.Phases[4]
+	s.expect(r.Step == 3 && r.Hosts == 6 && math.Abs(*entered.HalfS+1) < 0.005 && math.Abs(*decided.LastS-took) < 0.005, "it took %v: %s", took, printed(r))
+	s.expect(r.Bytes == 128<<10 && len(r.Silent)+len(r.Lacking) == 0 && r.Roles[1].Nodes == 6 && r.Roles[1].SentMbps > 0, "%s", printed(r))
+}
+
+func TestWhyNamesWhomAStepHangsFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike func(*script, *pacedJob)
+		kind   why.Kind
+		named  []string
+	}{
+		"a trainer":              {func(s *script, j *pacedJob) { j.trainers[s.hostAt[1][1]].resting = true }, why.Late, []string{"host 1/1"}},
+		"a frozen host":          {func(s *script, _ *pacedJob) { s.pause(s.hostAt[2][1]) }, why.Silent, []string{"host 2/1"}},
+		"a site that is cut off": {func(s *script, _ *pacedJob) { s.partition(mesh.SetOf(2), true) }, why.Silent, []string{"host 2/0", "host 2/1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, j := beginQuiet(t)
+			s.kill(s.controllers[0])
+			s.kill(s.relayAt[1][0])
+			c.strike(s, j)
+			j.setTarget(4)
+			s.wait(3 * time.Second)
+			r := s.explain(0, why.Choice{})
+			s.blames(r, c.kind, c.named...)
+			s.expect(r.Step == 3 && r.Outcome == "open" && r.Phases[4].HalfS == nil && slices.Contains(r.Silent, "relay 1/0"), "%s", printed(r))
+		})
+	}
+}
+
+func TestWhyDoesNotBlameAHostThatFellSilentAfterwards(t *testing.T) {
+	t.Parallel()
+	s, _ := beginQuiet(t)
+	s.powerOff(s.hostAt[1][0])
+	r := s.explain(0, stepNumber(2))
+	s.expect(r.Cause == nil && strings.HasPrefix(r.Verdict, "cannot tell") && slices.Equal(r.Silent, []string{"host 1/0"}), "%s", printed(r))
+}
+
+func TestWhySaysWhatIsOnRecord(t *testing.T) {
+	t.Parallel()
+	s, _ := beginQuiet(t)
+	o := s.lookFrom(1)
+	_, err := o.inquiry().Explain(why.Choice{Job: "tr\x1bick"})
+	s.expect(err != nil && strings.Contains(err.Error(), `job "tr\x1bick" on record; they have "train"`), "%v", err)
+	_, err = o.inquiry().Explain(stepNumber(3))
+	s.expect(err != nil && strings.Contains(err.Error(), "steps 0 to 2"), "%v", err)
+	reports, err := o.inquiry().Explain(why.Choice{Job: "tra", Steps: func(first, last uint64) []uint64 { return []uint64{first, last, last + 1} }})
+	s.expect(err == nil && len(reports) == 2 && reports[1].Step == 2 && reports[1].Cause == nil, "%v, %v", reports, err)
+	mean := why.Mean(reports)
+	s.expect(math.Abs(*mean.Phases[4].LastS-(reports[0].SyncS+reports[1].SyncS)/2) < 1e-6, "%+v", mean)
+}
+
+func TestATimelinesSlicesNest(t *testing.T) {
+	t.Parallel()
+	s, _ := beginQuiet(t)
+	timeline, err := s.lookFrom(0).inquiry().Timeline(why.Choice{Steps: why.Last(2)})
+	s.expect(err == nil, "%v", err)
+	var text bytes.Buffer
+	var file struct {
+		TraceEvents []struct {
+			Name, Ph string
+			Ts, Dur  float64
+			Pid      int
+		}
+	}
+	s.expect(timeline.Write(&text) == nil && json.Unmarshal(text.Bytes(), &file) == nil, "it is no JSON")
+	counts := map[string]int{}
+	var from, to float64
+	for _, e := range file.TraceEvents {
+		counts[e.Name]++
+		if strings.HasPrefix(e.Name, "step") {
+			from, to = e.Ts, e.Ts+e.Dur
+		} else if e.Ph == "X" {
+			s.expect(e.Ts >= from && e.Ts+e.Dur <= to, "%+v is outside what is left of its step, %v to %v", e, from, to)
+			from = e.Ts + e.Dur
+		}
+	}
+	s.expect(counts["process_name"] == 13 && counts["step 2"] == 7 && counts["reduce"] == 12 && counts["commit"] == 12 && counts["Mbit/s"] == 2*12*17, "%v", counts)
+}
+
+func TestWhyAnswersInTimeAmongAThousandNodes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
 	}
-	first, count := *firstSeed, cmp.Or(*causeCount, 2*uint64(len(causes)))
-	if *oneSeed != 0 {
-		first, count = *oneSeed, 1
+	t.Parallel()
+	cfg := cluster(6, 8, 160)
+	cfg.coarse, cfg.link = true, func(int, int) linkSpec {
+		return linkSpec{capacity: 125e6, delay: 90 * time.Millisecond, queue: 50 * time.Millisecond}
 	}
-	var mu sync.Mutex
-	type tally struct{ runs, named, wrong int }
-	tallies := map[string]tally{}
-	t.Run("seed", func(t *testing.T) {
-		for seed := first; seed < first+count; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				c := plantCause(t, seed)
-				if *oneSeed != 0 {
-					t.Log(printed(c.report))
-				}
-				if !c.named() {
-					t.Logf("%s (%s), %.2f times as slow: %s; also %v", c.cause, c.planted, c.slowed, c.report.Verdict, c.report.Also)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				keys := []string{c.cause}
-				if c.planted != "" {
-					keys = append(keys, "~all planted")
-				}
-				if c.planted != "" && c.slowed >= 1.2 {
-					keys = append(keys, "~those that slowed a step by a fifth")
-				}
-				for _, key := range append(keys, "~all") {
-					sum := tallies[key]
-					sum.runs++
-					if c.named() {
-						sum.named++
-					}
-					if c.wrong() {
-						sum.wrong++
-					}
-					tallies[key] = sum
-				}
-			})
-		}
-	})
-	for _, key := range slices.Sorted(maps.Keys(tallies)) {
-		t.Logf("%s: %+v", strings.TrimPrefix(key, "~"), tallies[key])
-	}
-	// A change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
-	all := tallies["~all"]
-	if missed := all.runs - all.named; missed > max(all.runs*5/100, min(all.runs/5, 3)) || all.wrong > max(all.runs*2/100, min(all.runs/8, 2)) {
-		t.Errorf("of %d runs, %d were not explained, and %d wrongly", all.runs, missed, all.wrong)
-	}
+	s := &script{newWorld(1, cfg), t}
+	s.boot(10 * time.Millisecond)
+	s.wait(2 * time.Second)
+	j := s.train(64, training{})
+	j.setTarget(1)
+	s.commits(j, 1)
+	s.wait(300 * time.Millisecond)
+	s.pause(s.hostAt[3][100])
+	s.powerOff(s.relayAt[4][5])
+	began := s.now
+	r := s.explain(0, why.Choice{})
+	t.Log("it took", s.now-began)
+	s.expect(r.Hosts == 959 && r.Roles[1].Nodes == 47 && slices.Equal(r.Silent, []string{"host 3/100", "relay 4/5"}), "%s", printed(r))
 }

@@ -59,6 +59,21 @@ type Choice struct {
 	Steps func(first, last uint64) []uint64
 }
 
+// Range is a Choice's Steps from one number to another.
+func Range(from, to uint64) func(first, last uint64) []uint64 {
+	return func(uint64, uint64) (numbers []uint64) {
+		for n := range min(to-from, MaxSteps) + 1 {
+			numbers = append(numbers, from+n)
+		}
+		return numbers
+	}
+}
+
+// Last is a Choice's Steps that are a job's last n, of at least 1.
+func Last(n uint64) func(first, last uint64) []uint64 {
+	return func(first, last uint64) []uint64 { return Range(last-min(n-1, last-first), last)(first, last) }
+}
+
 // step is all that has been gathered of one.
 type step struct {
 	job    string

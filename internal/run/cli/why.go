@@ -49,12 +49,10 @@ func (c *stepChoice) parse(args []string) (choice why.Choice, err error) {
 	case c.last > 0 && len(args) > 1:
 		return choice, errors.New("give a step or --last, not both")
 	case c.last > 0:
-		choice.Steps = func(first, last uint64) []uint64 {
-			return numbers(last-min(uint64(c.last)-1, last-first), last)
-		}
+		choice.Steps = why.Last(uint64(c.last))
 	case len(args) > 1:
 		from, to, err := parseSteps(args[1])
-		choice.Steps = func(uint64, uint64) []uint64 { return numbers(from, to) }
+		choice.Steps = why.Range(from, to)
 		return choice, err
 	}
 	return choice, nil
@@ -74,13 +72,6 @@ func parseSteps(text string) (from, to uint64, err error) {
 		return 0, 0, fmt.Errorf("%s: at most %d steps at a time", text, why.MaxSteps)
 	}
 	return from, to, nil
-}
-
-func numbers(from, to uint64) (all []uint64) {
-	for n := range to - from + 1 {
-		all = append(all, from+n)
-	}
-	return all
 }
 
 // inquire calls f once the site's relays have answered.

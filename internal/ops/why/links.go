@@ -13,7 +13,7 @@ const (
 	// A link is lossy if it lost leastLoss of at least leastPackets bytes, and standOut times as much as most links.
 	leastLoss    = 0.08
 	leastPackets = 20e3
-	steadyShare  = 0.6 // of its packets must have met the loss
+	steadyShare  = 0.5 // of its packets must have met the loss
 	// It has shrunk if it carries no more than shrunkTo of what it used to.
 	shrunkTo = 0.65
 )

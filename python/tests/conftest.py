@@ -31,6 +31,12 @@ def pytest_addoption(parser):
     parser.addoption("--at-once", type=int, default=1, help="how many worlds of each layout share them")
 
 
+def pytest_collection_modifyitems(items):
+    """Put the longest files first, so that no worker is left with one at the end."""
+    longest = (PYTHON / "tests" / "longest.txt").read_text().split()
+    items.sort(key=lambda item: longest.index(item.path.name) if item.path.name in longest else len(longest))
+
+
 @pytest.fixture(scope="session", autouse=True)
 def binary(tmp_path_factory):
     os.environ["PYTHONPATH"] = str(PYTHON)

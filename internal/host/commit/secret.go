@@ -73,8 +73,8 @@ type occasion struct {
 }
 
 func (s Secret) signatureOf(o occasion, view panel.View) []byte {
-	text := binary.BigEndian.AppendUint32(wire.Append(nil, wire.Oldest, o), view.Revision)
-	return s.sign(o.purpose, wire.Append(text, wire.Oldest, view))[:signatureSize]
+	text := binary.BigEndian.AppendUint32(wire.AppendStored(nil, wire.Format2, o), view.Revision)
+	return s.sign(o.purpose, wire.AppendStored(text, wire.Format2, view))[:signatureSize]
 }
 
 func (s Secret) signed(o occasion, view panel.View) panel.View {

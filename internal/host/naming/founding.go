@@ -183,7 +183,7 @@ func (f *Founding) begin(draft panel.View, words []Word, own int) {
 }
 
 func idOf(draft panel.View, words []Word) panel.RunID {
-	b := wire.Append(nil, wire.Oldest, draft)
+	b := wire.AppendStored(nil, wire.Format2, draft)
 	for _, w := range words {
 		b = wire.AppendU64s(b, w.Attempt)
 	}

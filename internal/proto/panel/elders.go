@@ -31,13 +31,13 @@ func (d *Desk) SetFile(revision uint32, relays [][]uint8) {
 // unmet returns the elders that the disk has never pulled from. If it is new, they are those that are given.
 func (x index) unmet(elders []Address) []Address {
 	if len(elders) > 0 && x.tx.Get(keyUnmet) == nil && x.pulled() == 0 {
-		x.tx.Put(keyUnmet, wire.Append(nil, wire.Newest, elders))
+		x.tx.Put(keyUnmet, wire.AppendStored(nil, wire.Format3, elders))
 	}
 	return setting[[]Address](x, keyUnmet)
 }
 
 func (x index) meet(elder Address) {
-	x.tx.Put(keyUnmet, wire.Append(nil, wire.Newest, slices.DeleteFunc(x.unmet(nil), func(a Address) bool { return a == elder })))
+	x.tx.Put(keyUnmet, wire.AppendStored(nil, wire.Format3, slices.DeleteFunc(x.unmet(nil), func(a Address) bool { return a == elder })))
 }
 
 // unmetAmong returns the elders among some relays of a site that have yet to be met.

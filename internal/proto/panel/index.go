@@ -34,11 +34,11 @@ const wasElastic = 1 << 7
 type entry struct {
 	copy   uint64
 	Record `wire:"message"`
-	copied []uint64 `since:"3"` // see Answer.Copied
+	copied []uint64 `format:"3"` // see Answer.Copied
 
-	witnessed []Process `since:"3"` // see Answer.Witnessed
-	warrants  Warrants  `since:"3"`
-	signed    bool      `since:"3"` // only on disk: a relay that keeps warrants wrote it
+	witnessed []Process `format:"3"` // see Answer.Witnessed
+	warrants  Warrants  `format:"3"`
+	signed    bool      `format:"3"` // only on disk: a relay that keeps warrants wrote it
 }
 
 // lastWord is how a signed run finished.
@@ -129,7 +129,7 @@ func (x index) put(old, e entry) bool {
 	e.signed = e.Run.Signed()
 	key, value := keyRun+e.Run.key(), []byte{byte(e.Standing)}
 	if !e.Standing.Finished() {
-		value = wire.Append(nil, wire.Newest, e)
+		value = wire.AppendStored(nil, wire.Format3, e)
 	} else if e.Elastic {
 		value[0] |= wasElastic
 	}
@@ -137,14 +137,14 @@ func (x index) put(old, e entry) bool {
 		return false
 	}
 	if e.signed && e.Standing.Finished() && e.Standing != old.Standing {
-		x.tx.Put(keyLastWord+e.Run.key(), wire.Append(nil, wire.Newest, lastWord{e.Standing, e.warrants.Standing}))
+		x.tx.Put(keyLastWord+e.Run.key(), wire.AppendStored(nil, wire.Format3, lastWord{e.Standing, e.warrants.Standing}))
 	}
 	if e.Standing == Unknown || bytes.Equal(value, x.tx.Get(key)) {
 		return true
 	}
 	x.tx.Put(key, value)
 	if e.Standing == Ended && old.Standing != Ended {
-		x.tx.Put(keyEnds, wire.Append(nil, wire.Newest, setting[uint64](x, keyEnds)+xxh3.Hash(e.Run[:])))
+		x.tx.Put(keyEnds, wire.AppendStored(nil, wire.Format3, setting[uint64](x, keyEnds)+xxh3.Hash(e.Run[:])))
 	}
 	before, after := x.pointers(old), x.pointers(e)
 	for _, key := range before {
@@ -198,5 +198,5 @@ func (x index) pulled() mesh.SiteSet { return setting[mesh.SiteSet](x, keyPulled
 func (x index) ends() uint64 { return setting[uint64](x, keyEnds) - x.shelf.ends }
 
 func (x index) setPulled(sites mesh.SiteSet) {
-	x.tx.Put(keyPulled, wire.Append(nil, wire.Newest, sites))
+	x.tx.Put(keyPulled, wire.AppendStored(nil, wire.Format3, sites))
 }

@@ -62,9 +62,9 @@ type View struct {
 	Panels []Panel     `most:"2"` // those that are required, the older first
 	State  []byte      // the hosts' own: relays never read it
 	// Revision is that of a cluster file which lists every seat and voter; zero if that is not known.
-	Revision uint32 `since:"3"`
+	Revision uint32 `format:"3"`
 	// Noted means that no delegate acts on a commit before there is a Note of it.
-	Noted bool `since:"3"`
+	Noted bool `format:"3"`
 }
 
 // Stamp orders all that is stored of one run: by view, then by move, and then by the older panel's dropping.

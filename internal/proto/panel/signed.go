@@ -263,7 +263,7 @@ type caller struct {
 
 func (p Pull) text() []byte {
 	p.Signature = nil
-	sum := sha256.Sum256(wire.Append(nil, signedIn, p))
+	sum := sha256.Sum256(wire.Append(nil, wire.Newest, p))
 	return append([]byte("braid page\x00"), sum[:]...)
 }
 

@@ -89,7 +89,7 @@ func TestWhatARelayOfProtocol2StoredOfASignedRunDoesNotSilenceIt(t *testing.T) {
 	c, host := newOffice(t, 1).clerks[0], newClient(0)
 	_ = c.disk.Update(func(tx Tx) {
 		open := entry{copy: 1, Record: Record{Run: run(1).AsSigned(), Name: name, Standing: Open, View: view(2, 0)}}
-		tx.Put(keyRun+open.Run.key(), wire.Append(nil, 2, open))
+		tx.Put(keyRun+open.Run.key(), wire.AppendStored(nil, wire.Format2, open))
 		tx.Put(nameKey(name)+open.Run.key(), nil)
 		tx.Put(keyRun+run(2).AsSigned().key(), []byte{byte(Ended)})
 	})

@@ -58,11 +58,8 @@ func (cs Certificates) of(w Warrant) []byte {
 	return nil
 }
 
-// signedIn is the protocol in which all that is signed as a value is laid out. Disks have warrants, so it never changes.
-const signedIn wire.Protocol = 3
-
 func (r *Record) viewText() []byte {
-	return wire.Append([]byte("braid view\x00"), signedIn, Record{Run: r.Run, Name: r.Name, Elastic: r.Elastic, View: r.View})
+	return wire.AppendStored([]byte("braid view\x00"), wire.Format3, Record{Run: r.Run, Name: r.Name, Elastic: r.Elastic, View: r.View})
 }
 
 func standingText(run RunID, s Standing) []byte {

@@ -27,7 +27,7 @@ func (d *Desk) ArchiveWill(w mesh.Will) {
 func (x index) archive(wills []mesh.Will) {
 	for _, w := range wills {
 		if key := keyOldWill + willKey(w.Commits, w.Seal); x.tx.Get(key) == nil {
-			x.tx.Put(key, wire.Append(nil, wire.Newest, w))
+			x.tx.Put(key, wire.AppendStored(nil, wire.Format3, w))
 		}
 	}
 }
@@ -57,7 +57,7 @@ func (d *Desk) KeepWills(more []mesh.Will, saved func([]mesh.Will)) {
 			older := max(len(all)-MostWills, 0)
 			x.archive(all[:older])
 			all = all[older:]
-			x.tx.Put(keyWills, wire.Append(nil, wire.Newest, all))
+			x.tx.Put(keyWills, wire.AppendStored(nil, wire.Format3, all))
 		}
 	}, done: func(time.Time) {
 		if saved != nil {

@@ -31,6 +31,7 @@ import (
 //	wire:"message"    it is a message of its own, so that both it and what holds it can grow
 //	most:"32"         a slice has no more items; it is refused before any is read
 //	since:"3"         only protocol 3 and later have it
+//	format:"3"        earlier formats lack it: see Format
 
 // Limited is a type of which only some values may be read. A message that holds another is malformed.
 type Limited interface{ Valid() bool }
@@ -55,13 +56,6 @@ func Read[T any](r *Reader) (v T) {
 // Decode reads the message that b starts with.
 func Decode[T any](b []byte) (T, error) {
 	r := NewReader(b)
-	v := Read[T](&r)
-	return v, r.Err()
-}
-
-// DecodeStored is Decode for a message from a disk, which may be in a protocol that is no longer spoken.
-func DecodeStored[T any](b []byte) (T, error) {
-	r := Reader{rest: b, stored: true}
 	v := Read[T](&r)
 	return v, r.Err()
 }
@@ -179,7 +173,7 @@ type part struct {
 func fields(t reflect.Type) layout {
 	var parts []part
 	for f := range t.Fields() {
-		since, _ := strconv.Atoi(f.Tag.Get("since"))
+		since, _ := strconv.Atoi(f.Tag.Get("since") + f.Tag.Get("format"))
 		if tag := f.Tag.Get("wire"); tag != "-" {
 			parts = append(parts, part{bounded(layoutOf(f.Type, tag), f.Tag.Get("most")), f.Offset, Protocol(since)})
 		}

@@ -148,7 +148,7 @@ func (d *delegate) seekOwnJob(othersWouldFound bool) {
 	e := d.host
 	answered, vacant := d.founding.Search(e.post.now)
 	open := slices.ContainsFunc(d.founding.Running(), func(v panel.View) bool {
-		r, err := wire.Decode[record](v.State)
+		r, err := wire.DecodeStored[record](v.State)
 		return err == nil && r.job == e.cfg.Founding
 	})
 	d.awaited = e.cfg.FaultOf(d.founding.Wait())

@@ -142,7 +142,7 @@ func (d *delegate) stuck(a *assembly) bool {
 
 // draft returns the view that begins with this record as relays are to keep it, but for its number and panel.
 func (r *record) draft() panel.View {
-	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Oldest, *r)} // founders hash it
+	draft := panel.View{Firsts: r.delegates, State: wire.AppendStored(nil, wire.Format2, *r)} // founders hash it
 	for _, s := range r.seats {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: s.Hosts[0], ID: s.process}, Roster: s.id})
 	}
@@ -151,7 +151,7 @@ func (r *record) draft() panel.View {
 
 // learn takes in a later view as relays keep it, and reports whether that has changed anything.
 func (e *Member) learn(run panel.RunID, secret commit.Secret, whole panel.View) bool {
-	r, err := wire.Decode[record](whole.State)
+	r, err := wire.DecodeStored[record](whole.State)
 	if err != nil || r.round <= e.record.round {
 		return false
 	}

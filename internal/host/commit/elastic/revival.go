@@ -285,7 +285,7 @@ func (d *delegate) leftAsKnown(views []naming.LastView) bool {
 // beyondRecord returns what can be told of a view's commits, beyond those in this host's record.
 func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
 	e := d.host
-	r, err := wire.Decode[record](v.State)
+	r, err := wire.DecodeStored[record](v.State)
 	seat, _ := r.seatOf(e.cfg.Self.Site)
 	switch own := &e.record; {
 	case v.Number == 0:

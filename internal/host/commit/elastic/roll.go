@@ -43,7 +43,7 @@ func (c *rollCall) call(views []panel.View) bool {
 	if r.token != p.token() || !slices.EqualFunc(r.views, views, func(s panel.Stamp, v panel.View) bool { return s.View == v.Number }) {
 		*r = roll{token: p.token(), began: p.now, idle: map[mesh.Host]bool{}}
 		for _, v := range views {
-			seated, _ := wire.Decode[record](v.State) // its delegates are waited for in any case
+			seated, _ := wire.DecodeStored[record](v.State) // its delegates are waited for in any case
 			for _, hosts := range seated.holders() {
 				r.hosts = mesh.Merge(r.hosts, hosts, len(r.hosts)+len(hosts))
 			}

@@ -71,12 +71,12 @@ type forger struct {
 
 // madeUp returns a successor of a view, in which a node's open step has committed.
 func (f *forger) madeUp(v panel.View) panel.View {
-	s, _ := wire.Decode[stored](v.State)
-	trailer := v.State[min(len(wire.Append(nil, wire.Oldest, s)), len(v.State)):]
+	s, _ := wire.DecodeStored[stored](v.State)
+	trailer := v.State[min(len(wire.AppendStored(nil, wire.Format2, s)), len(v.State)):]
 	if n := f.nodes[f.rand.IntN(len(f.nodes))]; n.Member != nil && n.hasJoined {
 		v, s = n.views.Present, stored{n.view, n.ledger.Committed()}
 	}
-	v.Number, v.State = v.Number+1, append(wire.Append(nil, wire.Oldest, s), trailer...)
+	v.Number, v.State = v.Number+1, append(wire.AppendStored(nil, wire.Format2, s), trailer...)
 	return v
 }
 

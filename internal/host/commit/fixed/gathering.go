@@ -107,7 +107,7 @@ func (g *gathering) note(id uint64) {
 
 // draft returns a view as relays are to keep it, but for its number and panel.
 func (g *gathering) draft(v view, l commit.Ledger) panel.View {
-	draft := panel.View{Firsts: g.informants(), State: wire.Append(nil, wire.Oldest, stored{v, l})} // founders hash it
+	draft := panel.View{Firsts: g.informants(), State: wire.AppendStored(nil, wire.Format2, stored{v, l})} // founders hash it
 	for i, e := range v.entries {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: g.cfg.Hosts[i][0], ID: e.process}, Roster: commit.Mix(e.delegate, e.roster)})
 	}

@@ -97,7 +97,7 @@ func (m *Member) free() bool {
 
 // learn takes in a later view as relays keep it, and reports whether that has changed anything.
 func (m *Member) learn(run panel.RunID, secret commit.Secret, whole panel.View) bool {
-	s, err := wire.Decode[stored](whole.State)
+	s, err := wire.DecodeStored[stored](whole.State)
 	k := memory{hasJoined: true, view: s.view, ledger: s.ledger, ViewNews: commit.ViewNews{Run: run, Stamp: whole.Stamp(), Secret: secret}, whole: &whole}
 	if err != nil || !k.fits(m.sites) {
 		return false

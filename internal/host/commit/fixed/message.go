@@ -70,7 +70,7 @@ func decode(b []byte) (*message, error) {
 	m := &message{wire.Read[envelope](&r), wire.Read[report](&r)}
 	m.whole, m.Secret, m.Revision = commit.ReadView(&r, m.Stamp), m.postscript.Secret, m.postscript.Revision
 	if m.whole != nil {
-		s, err := wire.Decode[stored](m.whole.State)
+		s, err := wire.DecodeStored[stored](m.whole.State)
 		r.Require(err == nil)
 		m.view.entries = s.view.entries
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
-	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -64,7 +63,7 @@ func TestABackupARestoreRevocationsAndAnUpgradeLoseNothingUnderLoad(t *testing.T
 	for i := range sc.Sites {
 		sc.Sites[i].Hosts = 1
 	}
-	next := build{buildNext(t), nextRelease, wire.Newest + 1}
+	next := build{buildNext(t), nextRelease}
 	check(t, os.Symlink(binary, installed))
 	o := startLoadedOn(t, sc, "--binary", installed).newOperator()
 	send := func() {

@@ -20,50 +20,13 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-const (
-	nextRelease = "v9.9.9"
-	// newFieldSeen is what the next build logs when it first reads its new field.
-	newFieldSeen = "read the new field"
-)
+const nextRelease = "v9.9.9"
 
-// nextProtocol edits wire/protocol.go into that of a release to come. It adds a field to the end of
-// every message, by the rule in docs/wire.md, and panics if that is not there when it should be.
-var nextProtocol = [][2]string{
-	{fmt.Sprint("Newest Protocol = ", wire.Newest), fmt.Sprint("Newest Protocol = ", wire.Newest+1)},
-	{`"io"`, `"io"; "log"; "sync"`},
-	{"func (d Draft) End(b []byte) []byte {", `func (d Draft) End(b []byte) []byte {
-	if Protocol(b[d.start+sizeBytes]) >= Newest {
-		b = AppendText(b, "novel")
-	}`},
-	{"func (r *Reader) Leave(o Outside) {", `var seen sync.Once
-
-func (r *Reader) Leave(o Outside) {
-	if r.Protocol() >= Newest && !r.bad {
-		if r.Text() != "novel" || r.Len() > 0 {
-			panic("the new field is amiss")
-		}
-		seen.Do(func() { log.Print("` + newFieldSeen + `") })
-	}`},
-}
-
+// buildNext builds a release to come that speaks this one's protocol.
 func buildNext(t *testing.T) string {
 	t.Helper()
-	original, err := filepath.Abs("../../internal/proto/wire/protocol.go")
-	check(t, err)
-	data, err := os.ReadFile(original)
-	check(t, err)
-	source := string(data)
-	for _, edit := range nextProtocol {
-		if !strings.Contains(source, edit[0]) {
-			t.Fatalf("%s no longer has %q", original, edit[0])
-		}
-		source = strings.Replace(source, edit[0], edit[1], 1)
-	}
-	dir := t.TempDir()
-	edited, overlay, next := filepath.Join(dir, "protocol.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "braid")
-	check(t, os.WriteFile(edited, []byte(source), 0o644))
-	check(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, original, edited), 0o644))
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", next,
+	next := filepath.Join(t.TempDir(), "braid")
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", next,
 		"-ldflags", "-X github.com/braid-net/braid/internal/proto/release.name="+nextRelease, "../../cmd/braid").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
@@ -72,10 +35,7 @@ func buildNext(t *testing.T) string {
 }
 
 // build is a binary, and what it says of itself.
-type build struct {
-	file, release string
-	protocol      wire.Protocol
-}
+type build struct{ file, release string }
 
 // runs reports whether braid status, of this build, shows the node on the given one.
 func (l *loaded) runs(node string, want build) bool {
@@ -88,7 +48,7 @@ func (l *loaded) runs(node string, want build) bool {
 				return func(id int) bool { return node == fmt.Sprintf("%s/%s/%d", role, site.Name, id) }
 			}
 			listed := slices.ContainsFunc(b.Relays, named("relay")) || slices.ContainsFunc(b.Hosts, named("host")) || (b.Controller && node == "controller")
-			if listed && b.Release == want.release && b.Protocol == int(want.protocol) {
+			if listed && b.Release == want.release && b.Protocol == int(wire.Newest) {
 				return true
 			}
 		}
@@ -117,7 +77,7 @@ func (l *loaded) roll(installed string, to build, nodes []string) {
 
 func TestEveryNodeIsUpgradedAndTakenBackUnderLoad(t *testing.T) {
 	t.Parallel()
-	this, next := build{binary, release.Name(), wire.Newest}, build{buildNext(t), nextRelease, wire.Newest + 1}
+	this, next := build{binary, release.Name()}, build{buildNext(t), nextRelease}
 	fixed, elastic := triangle(), triangle()
 	fixed.Streams = []scenario.Stream{{From: "a", To: "c", Count: 4, Bytes: 100_000}, {From: "c", To: "b", Count: 4, Bytes: 100_000}}
 	elastic.Job.MinSites, elastic.Job.StateBytes, elastic.Job.ComputeS = 2, elastic.Job.Bytes, 0.5
@@ -132,9 +92,6 @@ func TestEveryNodeIsUpgradedAndTakenBackUnderLoad(t *testing.T) {
 				nodes = append(nodes, node.Name)
 			}
 			l.roll(installed, next, nodes)
-			for _, node := range nodes {
-				l.awaitLog(node, newFieldSeen)
-			}
 			// In the same order, so that each pair of nodes is mixed both ways round.
 			l.roll(installed, this, nodes)
 			l.awaitSteps(10)

@@ -1,8 +1,6 @@
 package committest
 
 import (
-	"slices"
-
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -12,11 +10,8 @@ import (
 // Limits are where a counter would wrap in a narrower type or encoding, and where step numbers skip to.
 var Limits = []uint64{1 << 16, commit.Era, 1 << 31, 1 << 32, 1 << 53, commit.MaxCounter - 1<<20}
 
-// SecretOf stands for the one that a process draws. One of protocol 2 has none.
-func SecretOf(h mesh.Host, life uint64, older []mesh.Host) commit.Secret {
-	if slices.Contains(older, h) {
-		return commit.Secret{}
-	}
+// SecretOf stands for the one that a process draws.
+func SecretOf(h mesh.Host, life uint64) commit.Secret {
 	return commit.Secret(wire.AppendU64s(nil, uint64(h.Site)<<16|uint64(h.ID), life))
 }
 

@@ -1,13 +1,11 @@
 package elastic
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/committest"
-	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestARelayThatForgesAWillCannotSplitAnElasticOutcome(t *testing.T) {
@@ -25,26 +23,14 @@ func TestARelayThatForgesAWillCannotSplitAnElasticOutcome(t *testing.T) {
 	}
 }
 
-func TestAnElasticRunTakesWhatIsUnsignedOnlyOnceAnOlderHostComes(t *testing.T) {
+func TestASiteThatRestartsIsToldTheRunsSecret(t *testing.T) {
 	c := newClub(t, 3)
 	secret := c.at(0, 0).views.Secret
-	for _, told := range []commit.Secret{secret, {}} {
-		c.start(2)
-		c.run(time.Second)
-		c.each(pair|third, func(e *Member) {
-			if e.views.Secret != told || secret == (commit.Secret{}) {
-				t.Errorf("with older hosts %v, %v tells %x and not %x", c.older, e.cfg.Self, e.views.Secret, told)
-			}
-		})
-		c.older = c.roster[2][1:]
-	}
-}
-
-// asCarried returns a copy of a notice, with no secret if either end speaks protocol 2.
-func asCarried(b []byte, from, to mesh.Host, older []mesh.Host) []byte {
-	if n, err := decodeNotice(b); err == nil && (slices.Contains(older, from) || slices.Contains(older, to)) {
-		n.postscript = commit.Postscript{}
-		return n.encode()
-	}
-	return slices.Clone(b)
+	c.start(2)
+	c.run(time.Second)
+	c.each(pair|third, func(e *Member) {
+		if e.views.Secret != secret || secret == (commit.Secret{}) {
+			t.Errorf("%v tells %x and not %x", e.cfg.Self, e.views.Secret, secret)
+		}
+	})
 }

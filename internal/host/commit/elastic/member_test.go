@@ -2,6 +2,7 @@ package elastic
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,6 @@ type club struct {
 	mail   []func()
 	lives  uint64
 	relays *committest.Relays
-	older  []mesh.Host   // these speak protocol 2
 	tune   func(*Config) // if set, it changes each new host's
 }
 
@@ -52,7 +52,7 @@ func (c *club) start(site mesh.Site) {
 			if c.drops != nil && c.drops(from, to) {
 				return
 			}
-			msg = asCarried(msg, from, to, c.older)
+			msg = slices.Clone(msg)
 			c.mail = append(c.mail, func() {
 				if !c.cut[from] && !c.cut[to] && c.hosts[to] != nil && c.hosts[to].Receive(c.now, from, msg) != nil {
 					c.t.Fatalf("%v could not read a notice of %v", to, from)
@@ -69,7 +69,7 @@ func (c *club) start(site mesh.Site) {
 		}
 		cfg := Config{MinSites: 1, Weight: 1,
 			Config: commit.Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives),
-				Secret: committest.SecretOf(from, c.lives, c.older), Protocol: committest.Newest}}
+				Secret: committest.SecretOf(from, c.lives), Protocol: committest.Newest}}
 		if c.tune != nil {
 			c.tune(&cfg)
 		}

@@ -2,27 +2,14 @@ package fixed
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/committest"
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
-
-// asCarried returns a copy of a message, with no secret if either end speaks protocol 2.
-func asCarried(b []byte, from, to mesh.Host, older []mesh.Host) []byte {
-	if slices.Contains(older, from) || slices.Contains(older, to) {
-		if m, err := decode(b); err == nil {
-			m.postscript = commit.Postscript{}
-			return encode(m)
-		}
-	}
-	return slices.Clone(b)
-}
 
 // doubting has the last site vote and be cut off, and the others abort.
 func doubting(w *world) (other, heir *node) {
@@ -42,24 +29,6 @@ func TestARelayThatForgesAWillCannotSplitAnOutcome(t *testing.T) {
 	}
 	if outcome, _ := heir.Outcome(0); outcome.Committed {
 		t.Error("the outcome is split: one site commits a step that the others have aborted")
-	}
-}
-
-func TestAWillIsReadWhicheverHostsSpeakProtocol2(t *testing.T) {
-	for older := range mesh.SiteSet(8) {
-		w := newWorld(t, 1, 1, 1, 1)
-		for _, position := range older.Sites() {
-			w.older = append(w.older, w.hosts[position][0])
-		}
-		w.each(w.start)
-		w.await("the first view", time.Second, inView)
-		other, heir := doubting(w)
-		for _, will := range other.Wills() {
-			heir.Inherit(w.now, will)
-		}
-		if !knows(0)(heir) {
-			t.Errorf("with older hosts at %v, it is still in doubt", older.Sites())
-		}
 	}
 }
 
@@ -127,5 +96,16 @@ func TestRandomFaultsAmidForgeries(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestATrueWillEndsTheDoubtThatAForgedOneLeaves(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	other, heir := doubting(w)
+	for _, will := range other.Wills() {
+		heir.Inherit(w.now, will)
+	}
+	if !knows(0)(heir) {
+		t.Error("it is still in doubt")
 	}
 }

@@ -23,8 +23,6 @@ const (
 // world runs a job's members in virtual time, and judges every outcome that any
 // of them reports as it appears.
 type world struct {
-	older []mesh.Host // these speak protocol 2
-
 	t      testing.TB
 	rand   *rand.Rand
 	now    time.Time
@@ -176,8 +174,8 @@ func (w *world) rejoin(n *node) {
 	n.joined, n.wakeAt, n.tickAt = false, time.Time{}, time.Time{}
 	n.Member = New(commit.Config{
 		Self: n.host, Hosts: w.hosts, Settings: n.settings, Patience: patience,
-		Incarnation: w.rand.Uint64(), Generation: n.generation, Secret: committest.SecretOf(n.host, uint64(n.process)<<8|n.generation, w.older),
-		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), asCarried(msg, n.host, to, w.older)) },
+		Incarnation: w.rand.Uint64(), Generation: n.generation, Secret: committest.SecretOf(n.host, uint64(n.process)<<8|n.generation),
+		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), slices.Clone(msg)) },
 		Ask:  func(to mesh.Site, q panel.Question) { w.ask(n, to, q) }, Cluster: w.relays, Process: uint32(n.process),
 		Protocol: committest.Newest,
 	}, w.now)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // staysOut plugs an old process in, and fails unless it ends with that error and commits nothing.
@@ -606,7 +605,7 @@ func (s *stage) restartRelayOf(a *actor) {
 	s.stopRelays(a.core.Self().Site, 0)()
 	a.driver.Do(func(now time.Time) {
 		a.core.Access.Attach(0, a)
-		a.core.FromRelay(now, 0, a.status.Frame(wire.Newest))
+		a.core.FromRelay(now, 0, a.status.Frame())
 	})
 }
 

@@ -31,15 +31,13 @@ func newPatchCable(t *testing.T) *patchCable {
 		e.core = endpoint.New(transport.Config{Self: host, Hosts: []int{2, 1}, Relays: []uint8{0},
 			Credentials: badge.Of(host), Rand: rand.New(rand.NewPCG(1, uint64(i)))}, e.names[:], time.Now())
 		e.core.Access.Attach(0, c)
-		e.core.FromRelay(time.Now(), 0, (&wire.Status{{Up: true, Rate: 1e9}, {Up: true, Rate: 1e9}}).Frame(wire.Newest))
+		e.core.FromRelay(time.Now(), 0, (&wire.Status{{Up: true, Rate: 1e9}, {Up: true, Rate: 1e9}}).Frame())
 		e.driver = drive.New(e.core, e.core.Flush)
 		t.Cleanup(e.driver.Stop)
 		c.ends[host] = e
 	}
 	return c
 }
-
-func (*patchCable) Protocol() wire.Protocol { return wire.Newest }
 
 func (c *patchCable) Send(f *wire.Frame) bool {
 	if f.Kind() != wire.KindPacket || c.cut.Load() {

@@ -190,7 +190,9 @@ func (l *liar) answerFor(other *stagedRelay, f *wire.Frame, q panel.Asked) *wire
 	if encode, err := l.desk.Admit(&q); err == nil && l.IntN(2) == 0 {
 		return encode(a)
 	}
-	return a.Frame(f.Back())
+	back := f.Back()
+	back.Kind = wire.KindAnswer
+	return wire.Sealed(back, a)
 }
 
 func (l *liar) askForHosts(other *stagedRelay) {
@@ -201,9 +203,10 @@ func (l *liar) askForHosts(other *stagedRelay) {
 			q.Verb = panel.Close
 		}
 		h := wire.Header{Route: []mesh.Site{other.Site}}
-		for _, f := range []*wire.Frame{q.Frame(h), l.own.Frame(q, h)} {
-			l.put(other, l.read(f), func(*wire.Frame) {})
+		if unsigned, err := panel.ReadQuestion(wire.Sealed(h, q)); err == nil {
+			l.put(other, unsigned, func(*wire.Frame) {})
 		}
+		l.put(other, l.read(l.own.Frame(q, h)), func(*wire.Frame) {})
 	}
 }
 

@@ -3,15 +3,13 @@ package braid
 import (
 	"testing"
 	"time"
-
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // What a goroutine defers often needs the lock. If a panic kept it, the process would hang in silence, and never end.
 func TestAPanicLetsGoOfTheEndpoint(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*actor){
-		"as a frame comes": func(a *actor) { a.receive(0, a.status.Frame(wire.Newest)) }, // an actor has no workers
+		"as a frame comes": func(a *actor) { a.receive(0, a.status.Frame()) }, // an actor has no workers
 		"as a caller waits": func(a *actor) {
 			_ = a.await(a.closed, new(broadcast), func(time.Time) bool { panic("a bug") })
 		},

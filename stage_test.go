@@ -101,7 +101,7 @@ func (s *stage) bootWithFile(site mesh.Site, id, sites int, revision uint32) *ac
 	e.core.SetRelaysOfSites(s.relayIDs()[:sites])
 	e.core.Access.Revision = revision
 	e.core.Access.Attach(0, a)
-	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
+	e.core.FromRelay(time.Now(), 0, a.status.Frame())
 	e.core.OnReplaced(func(time.Time) { go a.unplug() })
 	e.driver = drive.New(e.core, e.core.Flush)
 	s.actors = append(s.actors, a)
@@ -126,7 +126,7 @@ func (a *actor) unplug() (plug func()) {
 	defer s.mu.Unlock()
 	a.unplugged = true
 	return func() {
-		defer a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, a.status.Frame(wire.Newest)) })
+		defer a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, a.status.Frame()) })
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		a.unplugged = false
@@ -146,8 +146,6 @@ func (s *stage) drop(cut func(from, to mesh.Host) bool) {
 	s.cut = cut
 }
 
-func (*actor) Protocol() wire.Protocol { return wire.Newest }
-
 func (a *actor) Send(f *wire.Frame) bool {
 	s, from := a.stage, a.core.Self()
 	if f.Kind() == wire.KindPacket && f.Sites() > 1 && f.Class() != wire.Control {
@@ -161,7 +159,7 @@ func (a *actor) Send(f *wire.Frame) bool {
 		time.AfterFunc(time.Millisecond, func() {
 			a.driver.Do(func(now time.Time) {
 				a.answering = false
-				a.core.FromRelay(now, 0, a.status.Frame(wire.Newest))
+				a.core.FromRelay(now, 0, a.status.Frame())
 			})
 		})
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // waits fails unless the pupil commits nothing for a minute, and says that it waits for that reason.
@@ -475,7 +474,7 @@ func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
 				s.stopRelays(1, 0)()
 				p.driver.Do(func(now time.Time) {
 					p.core.Access.Attach(0, p.actor)
-					p.core.FromRelay(now, 0, p.status.Frame(wire.Newest))
+					p.core.FromRelay(now, 0, p.status.Frame())
 				})
 			}
 			if early {

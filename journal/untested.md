@@ -7,11 +7,8 @@
 | A model's large attributes slow each named try | It costs only time. 0.2.0 took 0.005 s, and did not put them back |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
 | [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |
-| [The upgrade from 0.2.0 loses a job on one site](bugs/upgrade-loses-a-job-on-one-site.md) | It needs a build of 0.2.0, whose code is at fault |
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |
 | [A stream stalls when its only link's MTU falls to 1,100](bugs/only-link-shrinks-a-little.md) | It needs real TCP lanes. No test was written |
-| A relay that catches up from one of 0.2.0 stops at another authority's runs | It needs a build of 0.2.0 |
-| [A target of 0.2.0 fails other targets with stale pieces](bugs/old-receiver-passes-on-stale-pieces.md) | It needs a build of 0.2.0 |
 | [A right DiLoCo site is stopped if every member skips the optimizer's step as it returns](bugs/diloco-first-iteration-at-the-old-rate.md) | It follows from the code. No test was written |
 | [A spare waits to join a lost job, and a woken sole member loses one](bugs/loss-is-never-said.md) | Each needs a wake within 0.4 s. No test was written |
 | [A node of a test's lab had gone](bugs/node-of-a-test-lab-had-gone.md) | It was seen once |

@@ -48,7 +48,7 @@ func (l *loaded) runs(node string, want build) bool {
 				return func(id int) bool { return node == fmt.Sprintf("%s/%s/%d", role, site.Name, id) }
 			}
 			listed := slices.ContainsFunc(b.Relays, named("relay")) || slices.ContainsFunc(b.Hosts, named("host")) || (b.Controller && node == "controller")
-			if listed && b.Release == want.release && b.Protocol == int(wire.Newest) {
+			if listed && b.Release == want.release && b.Protocol == wire.Protocol {
 				return true
 			}
 		}

@@ -189,10 +189,10 @@ func (fw *Forwarder) tell(now time.Time, c *Client) {
 	if c.gone {
 		return
 	}
-	if c.edition != fw.edition && send(c, wire.Telling(wire.KindAccused, c.port.Protocol(), fw.accused)) {
+	if c.edition != fw.edition && send(c, wire.Telling(wire.KindAccused, fw.accused)) {
 		c.edition = fw.edition
 	}
-	if c.role == Sibling && c.roll != fw.roll && send(c, wire.Telling(wire.KindHosts, c.port.Protocol(), fw.attachedHosts())) {
+	if c.role == Sibling && c.roll != fw.roll && send(c, wire.Telling(wire.KindHosts, fw.attachedHosts())) {
 		c.roll = fw.roll
 	}
 	for to, o := range fw.outlets {
@@ -200,7 +200,7 @@ func (fw *Forwarder) tell(now time.Time, c *Client) {
 		fw.status[to].Released = c.accounts[to].released
 		c.accounts[to].untold = 0
 	}
-	c.told, c.owed = now, !send(c, fw.status.Frame(c.port.Protocol()))
+	c.told, c.owed = now, !send(c, fw.status.Frame())
 }
 
 func (fw *Forwarder) attachedHosts() (hosts mesh.HostSet) {

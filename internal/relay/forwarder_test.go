@@ -46,5 +46,5 @@ func TestAForwarderNeedsNoOtherPartToMoveChunks(t *testing.T) {
 }
 
 func work(w mesh.Work) *wire.Frame {
-	return wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, wire.Newest, w))
+	return wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, w))
 }

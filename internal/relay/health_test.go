@@ -22,7 +22,7 @@ func TestARelayExaminesTheNextSiblingsThatAreConnected(t *testing.T) {
 func TestAVerdictIsReportedAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.takesLead()
-	r.FromSibling(r.now, 0, wire.Telling(wire.KindAccused, wire.Newest, []uint8{1}))
+	r.FromSibling(r.now, 0, wire.Telling(wire.KindAccused, []uint8{1}))
 	if !r.Sick() || !r.member.urgent || r.Deadline().After(r.now) {
 		t.Errorf("sick: %v; its next tick is in %v", r.Sick(), r.Deadline().Sub(r.now))
 	}

@@ -13,7 +13,7 @@ func TestFramesFromARemovedSiblingAreDropped(t *testing.T) {
 	r := New(Config{Site: 0, ID: 2, Sites: 2, Relays: []uint8{0, 1, 2}, LaneRate: 1e8, Desk: newDesk(0, 2)}, now)
 	for id := range uint8(2) {
 		r.AttachSibling(now, id, &port{t: t})
-		r.FromSibling(now, id, (&wire.Status{{}, {Up: true}}).Frame(wire.Newest))
+		r.FromSibling(now, id, (&wire.Status{{}, {Up: true}}).Frame())
 	}
 	bulletin := func() *wire.Frame {
 		return wire.With(wire.Header{Kind: wire.KindBulletin}, wire.AppendBulletin(nil, wire.Bulletin{Paces: make([]mesh.Pace, 2), Table: mesh.NewTable(2)}))
@@ -33,7 +33,7 @@ func TestFramesFromARemovedSiblingAreDropped(t *testing.T) {
 func TestOnlyAHostsWorkWidensTheTable(t *testing.T) {
 	for role, want := range map[Role]int{Watcher: sites, Controller: sites, Host: mesh.MaxSites} {
 		r := newRig(t)
-		r.FromClient(r.now, r.clients[role], wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, wire.Newest, mesh.NewWork(mesh.MaxSites))))
+		r.FromClient(r.now, r.clients[role], wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, mesh.NewWork(mesh.MaxSites))))
 		if got := len(r.Table(r.now)); got != want {
 			t.Errorf("after a report in role %d the table has %d sites", role, got)
 		}

@@ -22,8 +22,6 @@ type port struct {
 	full bool
 }
 
-func (*port) Protocol() wire.Protocol { return wire.Newest }
-
 func (p *port) Send(f *wire.Frame) bool {
 	if f.Validate() != nil {
 		p.t.Fatalf("the relay sent a malformed frame: %x", f.B)
@@ -191,10 +189,10 @@ func FuzzFrames(f *testing.F) {
 	}
 	const byLane, fromSibling = 4, 5
 	f.Add(uint8(Host), packet(here, 2), uint8(byLane), packet(0, here, 2))
-	f.Add(uint8(Host), frame(wire.KindWork, wire.AppendWork(nil, wire.Newest, row.Work)), uint8(Sibling), frame(wire.KindReport, wire.AppendReport(nil, wire.Report{Row: row})))
+	f.Add(uint8(Host), frame(wire.KindWork, wire.AppendWork(nil, row.Work)), uint8(Sibling), frame(wire.KindReport, wire.AppendReport(nil, wire.Report{Row: row})))
 	f.Add(uint8(Controller), frame(wire.KindPlan, plan, here), uint8(byLane), frame(wire.KindGossip, wire.AppendTable(nil, table), 0, here))
 	f.Add(uint8(Watcher), wire.Echo{Number: 1}.Frame([]mesh.Site{here, 2}).B, uint8(byLane), wire.Echo{Number: 1}.Frame([]mesh.Site{0, here}).B)
-	f.Add(uint8(fromSibling), (&wire.Status{{Up: true}, {}, {Up: true, Rate: 1e9}}).Frame(wire.Newest).B, uint8(byLane), packet(0, here, 2))
+	f.Add(uint8(fromSibling), (&wire.Status{{Up: true}, {}, {Up: true, Rate: 1e9}}).Frame().B, uint8(byLane), packet(0, here, 2))
 	f.Add(uint8(fromSibling), frame(wire.KindBulletin, wire.AppendBulletin(nil, wire.Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Rate: 1e9, Probe: mesh.Probe{Slot: 1}}, {}}, Table: table})), uint8(fromSibling), frame(wire.KindPlan, plan))
 	f.Fuzz(func(t *testing.T, way1 uint8, first []byte, way2 uint8, second []byte) {
 		r := newRig(t)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -40,7 +39,7 @@ func (rs *records) takeQuestion(now time.Time, f *wire.Frame) error {
 		return nil
 	}
 	if err != nil {
-		rs.refuse(now, f.Source(), err)
+		rs.fw.stats.Dropped[Forbidden]++
 		return nil
 	}
 	rs.cfg.Desk.Ask(now, q.Question, func(now time.Time, answer panel.Answer) { rs.answer(now, encode(answer)) })
@@ -53,15 +52,6 @@ func (rs *records) answer(now time.Time, f *wire.Frame) {
 		rs.fw.forward(now, f)
 	}
 	rs.fw.stats.Delivered = delivered // its own words are no traffic, any more than its statuses are
-}
-
-// refuse counts a question that its host has not signed.
-func (rs *records) refuse(now time.Time, from mesh.Host, why error) {
-	rs.fw.stats.Dropped[Forbidden]++
-	if errors.Is(why, panel.ErrUnsigned) {
-		rs.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.HostSubject(from),
-			Detail: "signs nothing, so it cannot change or end a run that newer hosts have founded"})
-	}
 }
 
 // takePull takes a frame for one of this site's relays.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -14,7 +15,7 @@ import (
 func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 	r := newRig(t)
 	report := func(c *Client) {
-		r.FromClient(r.now, c, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, wire.Newest, mesh.NewWork(sites))))
+		r.FromClient(r.now, c, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, mesh.NewWork(sites))))
 	}
 	named := func() bool {
 		return slices.ContainsFunc(r.Findings.Standing(r.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.HostTaken })
@@ -44,7 +45,7 @@ func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 func TestAQuestionIsAnsweredThoughAnOldProcessHasTheNewerConnection(t *testing.T) {
 	r := newRig(t)
 	r.Attach(r.now, Host, 0, &port{t: t})
-	r.FromClient(r.now, r.clients[Host], panel.Question{Ticket: panel.Ticket{Verb: panel.Check}}.Frame(wire.Header{Route: []mesh.Site{here}}))
+	r.FromClient(r.now, r.clients[Host], panel.NewClient(badge.Of(mesh.Host{Site: here}), 1).Frame(panel.Question{Ticket: panel.Ticket{Verb: panel.Check}}, wire.Header{Route: []mesh.Site{here}}))
 	r.syncDisk()
 	if got := r.ports[Host].got[wire.KindAnswer]; got != 1 {
 		t.Errorf("the one that asked has had %d answers", got)

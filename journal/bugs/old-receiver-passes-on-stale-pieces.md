@@ -5,3 +5,4 @@
 - **Cause, from reading:** The newer sender's stamp lacks the ctime, so the old target resumes, and tells its peers of what it kept.
 - **Fix:** None was tried. Upgrade that host, or delete its `.braid-partial-*` folder before the copy.
 - **Test:** None, since it needs a build of 0.2.0.
+- **Closed** by [one protocol](../one-protocol.md): a target of 0.2.0 is now refused.

@@ -19,3 +19,5 @@ The host that then calls the job lost still runs 0.2.0. The new process has no m
 | One site, `rejoin=False`, with the relays still old | Went on in 3 of 3 |
 | Two sites | Went on in 3 of 3, and past the second agent too |
 | Two sites, `rejoin=False`, with the relays still old | Went on in 1 of 1 |
+
+**Closed** by [one protocol](../one-protocol.md): hosts of 0.2.0 are now refused, and every job is stopped for that upgrade.

@@ -160,7 +160,7 @@ func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
 // operation a hash of what was asked, and the size and bytes of what came of it.
 
 func stepHead(s *Step) []byte {
-	return wire.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.number), uint32(s.members)), wire.Oldest, s.labels)
+	return wire.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.number), uint32(s.members)), s.labels)
 }
 
 func resultSegments(s *Step, ops []*Op) [][]byte {

@@ -60,7 +60,7 @@ func (j *Job) owe(now time.Time, hosts []mesh.Host, word []byte, far bool) {
 		if e.knows(h) {
 			d := &debt{job: j, far: far}
 			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d,
-				Head: m.appendHead(nil, e.transport.Protocol(h)), Body: m.body}
+				Head: m.appendHead(nil), Body: m.body}
 			e.debts = append(e.debts, d)
 			e.transport.Send(now, &d.message)
 		}

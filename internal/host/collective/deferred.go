@@ -57,10 +57,10 @@ type deferredMessage struct {
 // putOff leaves an early message with its sender.
 func (e *Engine) putOff(j *Job, from mesh.Host, m message) transport.Verdict {
 	all, op := &e.deferred, jobOp{j, m.opName}
-	ticket, ok := e.transport.Defer(from, m.frame)
-	if !ok || all.count >= maxDeferred {
+	if all.count >= maxDeferred {
 		return transport.Refused
 	}
+	ticket := e.transport.Defer(from, m.frame)
 	if all.byOp == nil {
 		all.byOp = make(map[jobOp]*list.Element)
 	}

@@ -203,7 +203,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 
 // disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
 func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
-	answer := elastic.Disown(msg, c.transport.Protocol(to))
+	answer := elastic.Disown(msg)
 	if answer != nil {
 		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // An elastic job's founders must begin with one state. Callers share a state only after a step, so it is wanted after the
@@ -23,8 +22,6 @@ const (
 	// A founder is refused if it has none of so many states that a peer has shared over so long. That leaves it time to write one.
 	maxUnmatched  = 16
 	unmatchedTime = 5 * time.Second
-
-	withoutHashes wire.Protocol = 2 // its nodes serve none, and are not compared
 
 	refusalPrefix = "the founders are refused: " // of the abort's detail
 )
@@ -210,8 +207,6 @@ func (e *Elastic) concludeComparison(c comparison) bool {
 		if theirs := c.theirs.Take(); len(theirs) > 0 && !bytes.Equal(theirs, c.own) {
 			e.refuseFounders(site, fmt.Sprintf("%s and %s began with different states", engine.names[engine.transport.Self().Site], engine.names[site]))
 		}
-		c.group.matched = c.group.matched.With(site)
-	case engine.knows(c.peer) && engine.transport.Protocol(c.peer) == withoutHashes:
 		c.group.matched = c.group.matched.With(site)
 	}
 	return true

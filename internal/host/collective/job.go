@@ -101,7 +101,7 @@ type Job struct {
 	unread   naming.Unread
 }
 
-// protocol is this host in the commit protocol: a fixed.Member or a elastic.Member.
+// protocol is this host in the commit protocol: a fixed.Member or an elastic.Member.
 type protocol interface {
 	Ledger
 	View() (id uint64, ok bool)
@@ -162,7 +162,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	}
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
-		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading, Protocol: e.transport.Protocol,
+		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading,
 		Send: j.sender(j.postState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
 		Paused: e.transport.Paused(now),
 	}

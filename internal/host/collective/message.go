@@ -44,9 +44,9 @@ type message struct {
 	frame *wire.Frame // that holds body
 }
 
-func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
+func (m *message) appendHead(b []byte) []byte {
 	be := binary.BigEndian
-	b, draft := p.Begin(b)
+	b, draft := wire.Begin(b)
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.past), m.slice), m.trees), uint32(m.ranks))

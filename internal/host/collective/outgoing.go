@@ -48,7 +48,7 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	if out.Class != wire.Control {
 		out.Topic, out.Flow = m.topic(), m.job
 	}
-	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
+	head := m.appendHead(out.head[:0])
 	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)
 	s.stopwatch.SentBytes += out.size
 	s.job.engine.transport.Send(now, &out.Message)

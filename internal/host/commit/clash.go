@@ -14,11 +14,11 @@ type Glimpse struct {
 }
 
 // Glimpse reports whether a message is a sound one of the other kind of job, and what it shows.
-func (c *Config) Glimpse(from mesh.Host, msg []byte) (Glimpse, bool) {
+func (c *Config) Glimpse(msg []byte) (Glimpse, bool) {
 	if c.OtherKind == nil {
 		return Glimpse{}, false
 	}
-	return c.OtherKind(msg, c.ProtocolWith(from))
+	return c.OtherKind(msg)
 }
 
 // Clash follows a neighbour that has the other kind of job under this one's name, elastic or fixed, or just another job.

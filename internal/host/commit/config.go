@@ -7,7 +7,6 @@ import (
 	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Config describes one host's part in one job.
@@ -31,10 +30,8 @@ type Config struct {
 	Paused  time.Duration // see naming.Config
 	// Reading, if set, is shared with the host's earlier Members of this job, so that a Join which is tried again need not begin it anew.
 	Reading *Reading
-	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
-	Protocol func(mesh.Host) wire.Protocol
 	// OtherKind reads a message of the other kind of job: it is elastic.Glance in a fixed job, and fixed.Glance in an elastic one.
-	OtherKind func(msg []byte, p wire.Protocol) (Glimpse, bool)
+	OtherKind func(msg []byte) (Glimpse, bool)
 
 	Elastic bool   // elastic.New sets it
 	runs    uint64 // that it has taken up
@@ -70,13 +67,6 @@ func (c *Config) Heartbeat() time.Duration {
 	return max(min(IdleRepeat, c.Patience/8), time.Millisecond)
 }
 func (c *Config) QuietTime() time.Duration { return min(QuietAfter, c.Patience/2) }
-
-func (c *Config) ProtocolWith(h mesh.Host) wire.Protocol {
-	if c.Protocol == nil {
-		return wire.Oldest
-	}
-	return c.Protocol(h)
-}
 
 // Every change is sent at once. These only repair loss and show signs of life,
 // and all shrink to fit a short Patience.

@@ -90,19 +90,10 @@ func (n *notes) answered(a *panel.Answer) bool {
 	return news
 }
 
-// has reports whether a voter's note is as high. A relay of the last release keeps none, and no reader will count on it.
+// has reports whether a voter's note is as high. A relay whose notebook is full keeps none, and no reader will count on it.
 func (n *notes) has(v panel.Voter, count uint64) bool {
 	note, seen := n.heard[v]
 	return seen && (note.View == 0 || (note.View == n.view && note.Count >= count))
-}
-
-// Marked returns a draft that says whether all its delegates leave notes. One of the last release does not.
-func (c *Config) Marked(draft panel.View) panel.View {
-	const withNotes wire.Protocol = 3
-	draft.Noted = !slices.ContainsFunc(draft.Seats, func(s panel.Seat) bool {
-		return s.Delegate.Host != c.Self && c.ProtocolWith(s.Delegate.Host) < withNotes
-	})
-	return draft
 }
 
 // NoteCommit reports whether this delegate may act on the commit that makes so many, given the sites that have accepted.
@@ -129,7 +120,7 @@ func (v *Views) NoteCommit(now time.Time, commits uint64, accepted mesh.SiteSet)
 
 // signedNote returns one that no relay could make up.
 func (v *Views) signedNote(count uint64) panel.Note {
-	signature := v.signing.sign(forNote, wire.AppendU64s(slices.Clone(v.Run[:]), v.notes.view, count))
+	signature := v.Secret.sign(forNote, wire.AppendU64s(slices.Clone(v.Run[:]), v.notes.view, count))
 	return panel.Note{View: v.notes.view, Count: count, Signature: [signatureSize]byte(signature)}
 }
 
@@ -165,7 +156,7 @@ func (v *Views) ReadNotes(now time.Time, sites mesh.SiteSet, commits uint64, oth
 	for _, voter := range voters {
 		switch note, seen := n.heard[voter]; {
 		case note.View == n.view && note.Count > commits:
-			if v.Secret == (Secret{}) || note.Signature == v.signedNote(note.Count).Signature {
+			if note.Signature == v.signedNote(note.Count).Signature {
 				return oneNoted
 			}
 			said = Unreadable
@@ -185,7 +176,7 @@ func (v *Views) ReadNotes(now time.Time, sites mesh.SiteSet, commits uint64, oth
 	if now.Sub(n.readSince) >= QuietAfter {
 		n.overdue = awaited
 	}
-	n.incomplete = said == Unreadable || len(voters) == 0 || !v.Present.Noted
+	n.incomplete = said == Unreadable || len(voters) == 0
 	switch {
 	case len(awaited) > 0:
 		return Unread

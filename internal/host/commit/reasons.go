@@ -86,7 +86,7 @@ func (c *Chronicle) Ask(now time.Time, cfg *Config, of uint64, hosts func() []me
 	c.asked = now
 	for _, h := range hosts() {
 		if h != cfg.Self {
-			cfg.Send(h, wire.Append(nil, cfg.ProtocolWith(h), recital{kind: kindRecital, of: of, stretch: c.wanted[0]}))
+			cfg.Send(h, wire.Append(nil, recital{kind: kindRecital, of: of, stretch: c.wanted[0]}))
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (c *Chronicle) Take(now time.Time, cfg *Config, of, undecided uint64, from 
 		r.to = min(r.to, undecided)
 		c.recite(&r)
 		if len(r.runs) > 0 {
-			cfg.Send(from, wire.Append(nil, cfg.ProtocolWith(from), r))
+			cfg.Send(from, wire.Append(nil, r))
 		}
 	case len(c.wanted) > 0 && r.from == c.wanted[0].from && r.to <= c.wanted[0].to:
 		c.rewrite(r.stretch, r.runs)

@@ -15,11 +15,8 @@ import (
 // They sign with HMAC-SHA-256, under a secret of the run's own. Its first founder draws that, and it goes with every word of
 // the run from host to host, which relays cannot read. Only a host that has heard of a run from another acts on its wills
 // and views, so each has the secret by then. No certificate has a part in it, and so keys may be renewed or revoked meanwhile.
-//
-// A host of protocol 2 signs nothing, and its messages have no secret. Whoever hears one stops telling the secret, and takes what is
-// unsigned too; and so that spreads through the run. Only hosts have a say in it: a relay cannot pass a run off as an older one.
 
-// Secret is a run's. The zero value is none.
+// Secret is a run's.
 type Secret [16]byte
 
 // purpose keeps a signature for one thing from passing for another's.
@@ -36,29 +33,7 @@ func (s Secret) sign(p purpose, text []byte) []byte {
 	return keyring.Tag(s[:], []byte{byte(p)}, text)
 }
 
-// secretFor returns the one to tell with some news: its run's, or else the one that this host would found a run with.
-func (c *Config) secretFor(n *ViewNews) Secret {
-	if n.Run == (panel.RunID{}) {
-		return c.Secret
-	}
-	return n.Secret
-}
-
-// HearSecret stops requiring signatures if a host that tells no secret is in the run, or is about to be.
-func (v *Views) HearSecret(cfg *Config, n *ViewNews) {
-	switch {
-	case n.Secret != Secret{}:
-	case n.Run == panel.RunID{}:
-		cfg.Secret, v.Secret = Secret{}, Secret{}
-	case n.Run == v.Run:
-		v.Secret = Secret{}
-	}
-}
-
-// secrets returns those with which a will of the run may be sealed.
-func (v *Views) secrets() []Secret { return slices.Compact([]Secret{v.signing, v.Secret}) }
-
-// A view's signature follows its State, which relays of any protocol keep as it is. So does its revision, which those of protocol 2 drop.
+// A view's signature follows its State, which relays keep as it is. So does its revision, which wire.Format2 leaves out.
 const (
 	revisionSize, signatureSize = 4, 16
 	trailerSize                 = revisionSize + signatureSize
@@ -99,7 +74,7 @@ func (s Secret) verify(o occasion, view *panel.View) bool {
 
 // signViews returns a question with its views signed.
 func (s Secret) signViews(q panel.Question) panel.Question {
-	if s == (Secret{}) || q.View.Number == 0 {
+	if q.View.Number == 0 {
 		return q
 	}
 	if q.Verb == panel.Accept {
@@ -117,11 +92,11 @@ func (v *Views) genuine(a *panel.Answer) bool {
 		return true
 	}
 	if r.View.Number > v.Present.Number {
-		ok = v.signing.verify(occasion{purpose: forChosen, run: v.Run}, &r.View)
+		ok = v.Secret.verify(occasion{purpose: forChosen, run: v.Run}, &r.View)
 	}
 	if a.Verb == panel.Prepare && a.Refusal == panel.Granted && r.Accepted != (panel.Ballot{}) {
-		ok = v.signing.verify(occasion{forProposed, v.Run, v.Present.Number, r.Accepted}, &r.Successor) && ok
+		ok = v.Secret.verify(occasion{forProposed, v.Run, v.Present.Number, r.Accepted}, &r.Successor) && ok
 	}
 	a.Records = []panel.Record{r}
-	return ok || v.Secret == Secret{}
+	return ok
 }

@@ -14,7 +14,7 @@ func TestSignaturesAreThoseOfTheLastRelease(t *testing.T) {
 	view := panel.View{Number: 2, Firsts: []mesh.Host{{Site: 1}}, Seats: []panel.Seat{{Roster: 4}}, State: []byte("state"), Revision: 8, Noted: true,
 		Panels: []panel.Panel{{Move: 5, Voters: []panel.Voter{{Site: 1, Copy: 6, Life: 7}}}}}
 	q := secret.signViews(panel.Question{Ticket: panel.Ticket{Run: run, Verb: panel.Accept}, View: view, Successor: view, Ballot: ballot})
-	views := Views{signing: secret, ViewNews: ViewNews{Run: run}, notes: notes{view: 2}}
+	views := Views{ViewNews: ViewNews{Run: run, Secret: secret}, notes: notes{view: 2}}
 	will := secret.Will(12, Ledger{Next: 3, Commits: 2, Since: 3}.Aborted(Fault{1, Late, "why"}, true))
 	for want, got := range map[string]any{
 		"7374617465000000086c83c7bafa3af31f6b52a210ac464c48": q.View.State,

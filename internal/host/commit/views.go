@@ -28,20 +28,18 @@ type ViewNews struct {
 	Required uint64        // the newest panel that all the site's hosts require
 	Voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
 
-	// These travel at the end of the message: see postscript.
-	Secret   Secret `wire:"-"` // none once the run has met a host of protocol 2
-	Revision uint32 `wire:"-"` // of the cluster file that lists those voters; zero in protocol 2
-}
-
-// Postscript is what protocol 3 has added to ViewNews.
-type Postscript struct {
+	// See Config.Told.
 	Secret   Secret
-	Revision uint32
+	Revision uint32 // of the cluster file that lists those voters
 }
 
-func (c *Config) PostscriptTo(n *ViewNews) Postscript {
-	own, _ := c.Cluster.Revisions()
-	return Postscript{c.secretFor(n), own}
+// Told completes news that this host is about to send. Until there is a run, it tells the secret that it would found one with.
+func (c *Config) Told(n ViewNews) ViewNews {
+	if n.Run == (panel.RunID{}) {
+		n.Secret = c.Secret
+	}
+	n.Revision, _ = c.Cluster.Revisions()
+	return n
 }
 
 func (n *ViewNews) SameView(other *ViewNews) bool {
@@ -54,11 +52,11 @@ func (n *ViewNews) Lacks(other *ViewNews) bool {
 }
 
 // AppendView adds the last part of a message, which is a whole view or none.
-func AppendView(b []byte, p wire.Protocol, v *panel.View) []byte {
+func AppendView(b []byte, v *panel.View) []byte {
 	if v == nil || v.Number == 0 {
 		return append(b, 0)
 	}
-	return wire.Append(append(b, 1), p, *v)
+	return wire.Append(append(b, 1), *v)
 }
 
 // ReadView reads what AppendView wrote, in a message that has given this stamp.
@@ -82,7 +80,6 @@ func possibleView(v *panel.View) bool {
 type Views struct {
 	ViewNews
 	Present   panel.View
-	signing   Secret // the run's, even if it is no longer told
 	widest    uint32 // the newest cluster file from which it has taken voters that its own lacks
 	site      mesh.Site
 	elastic   bool
@@ -109,7 +106,7 @@ func (v *Views) Enter(cfg *Config, run panel.RunID, secret Secret, view panel.Vi
 		}
 		*v = Views{site: cfg.Self.Site, elastic: cfg.Elastic, cluster: cfg.Cluster, Keeper: naming.NewKeeper(keeping),
 			Proposer: succession.NewProposer(asking(AsProposer)), mover: succession.NewMover(asking(asMover))}
-		v.signing, v.Secret = secret, secret
+		v.Secret = secret
 	}
 	v.Present, v.ViewNews = view, ViewNews{Run: run, Stamp: view.Stamp(), Fenced: v.Fenced, Secret: v.Secret}
 	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},

@@ -2,20 +2,11 @@ package commit
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
-
-// WillsOf returns one, or two if only some of the run's hosts have its secret.
-func (v *Views) WillsOf(heir uint64, l Ledger) (wills []mesh.Will) {
-	for _, secret := range v.secrets() {
-		wills = append(wills, secret.Will(heir, l))
-	}
-	return wills
-}
 
 // Will sums up a ledger, sealed for an heir.
 func (s Secret) Will(heir uint64, l Ledger) mesh.Will {
@@ -35,22 +26,14 @@ func FaultIn(w mesh.Will, self mesh.Site) Fault {
 	return Fault{Site: w.Site, Cause: Cause(w.Cause)}
 }
 
-// sealOf ties a will to its heir, and to its contents. With no secret that shows only damage, and no lie.
+// sealOf ties a will to its heir, and to its contents.
 func (s Secret) sealOf(heir uint64, w mesh.Will) uint64 {
-	contents := []uint64{w.Next, w.Commits, w.Since, w.ClosedAt, uint64(w.Site), uint64(w.Cause)}
-	if s != (Secret{}) {
-		return binary.BigEndian.Uint64(s.sign(forWill, wire.AppendU64s(wire.AppendU64s(nil, heir), contents...)))
-	}
-	for _, word := range contents {
-		heir = Mix(heir, word)
-	}
-	return heir
+	text := wire.AppendU64s(nil, heir, w.Next, w.Commits, w.Since, w.ClosedAt, uint64(w.Site), uint64(w.Cause))
+	return binary.BigEndian.Uint64(s.sign(forWill, text))
 }
 
 // IsFor reports whether one of the run's hosts has left a will for this heir.
-func (v *Views) IsFor(heir uint64, w mesh.Will) bool {
-	return slices.ContainsFunc(v.secrets(), func(s Secret) bool { return s.sealOf(heir, w) == w.Seal })
-}
+func (v *Views) IsFor(heir uint64, w mesh.Will) bool { return v.Secret.sealOf(heir, w) == w.Seal }
 
 // MayLeadTo spares a running job the checking of other jobs' wills, at every tick: no step commits without this host.
 func (l *Ledger) MayLeadTo(w mesh.Will) bool {

@@ -72,7 +72,7 @@ func TestAHugeDigestCostsNoMemory(t *testing.T) {
 	o.tamper = func(p *wire.Packet) {
 		const have, fixedFields = 2, 26
 		if transport.Type(p.Type) == transport.TypeTransfer && p.Payload[wire.MessageOverhead] == have {
-			b, draft := wire.Newest.Begin(nil)
+			b, draft := wire.Begin(nil)
 			r := wire.NewReader(p.Payload[wire.MessageOverhead:])
 			b = wire.AppendNumbers(append(b, r.Bytes(fixedFields)...), r.Number(1<<62), 0, 0, 1<<38, 1<<38/wire.ChunkSize, 0, 0, 0)
 			p.Payload = draft.End(b)

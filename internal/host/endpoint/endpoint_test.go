@@ -103,7 +103,7 @@ func TestAPeerThatBreaksStreamsAndNeverAcknowledgesCostsBoundedMemory(t *testing
 	const kindOpen, kindData = 1, 5
 	victim, id := o.sites[1], uint64(1)
 	message := func(kind byte, id, number uint64) []byte {
-		b, draft := wire.Newest.Begin(nil)
+		b, draft := wire.Begin(nil)
 		return draft.End(wire.AppendU64s(append(b, kind), id, number))
 	}
 	wantPlateau(t, o, func() {

@@ -46,6 +46,6 @@ func TestFrozenPayloads(t *testing.T) {
 		t.Fatalf("%d kinds of payload were seen", len(payloads))
 	}
 	for name, payload := range payloads {
-		frozen.Check(t, name, wire.Newest, wire.Newest, payload, nil)
+		frozen.Check(t, name, payload, nil)
 	}
 }

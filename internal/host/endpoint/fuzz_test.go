@@ -148,7 +148,7 @@ func FuzzFromRelay(f *testing.F) {
 	row.Work.AddJob(mesh.JobWork{Sites: 0b111, Outstanding: 1 << 20})
 	f.Add(wire.With(wire.Header{Kind: wire.KindBulletin}, wire.AppendBulletin(nil, wire.Bulletin{Paces: make([]mesh.Pace, 3), Table: mesh.Table{row, row, row}})).B,
 		wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, treePlan(1e6), 0)).B)
-	f.Add((&wire.Status{{}, {Up: true}, {}}).Frame(wire.Newest).B, wire.With(wire.Header{Kind: wire.KindBounce, Route: []mesh.Site{1, 0}}, make([]byte, 8)).B)
+	f.Add((&wire.Status{{}, {Up: true}, {}}).Frame().B, wire.With(wire.Header{Kind: wire.KindBounce, Route: []mesh.Site{1, 0}}, make([]byte, 8)).B)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		o := newOverlay(t, 3)
 		operate(o, func() {

@@ -41,8 +41,6 @@ type site struct {
 	last   map[mesh.Site]wire.Packet // sent to each other site
 }
 
-func (*site) Protocol() wire.Protocol { return wire.Newest }
-
 func (s *site) Send(f *wire.Frame) bool {
 	s.outbox = append(s.outbox, f)
 	return true
@@ -99,7 +97,7 @@ func (o *overlay) step() {
 		sent.Release()
 	}
 	for _, s := range o.sites {
-		s.FromRelay(o.now, 0, s.status.Frame(wire.Newest))
+		s.FromRelay(o.now, 0, s.status.Frame())
 		if !o.now.Before(s.Deadline()) {
 			s.Tick(o.now)
 		}

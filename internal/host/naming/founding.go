@@ -187,11 +187,7 @@ func idOf(draft panel.View, words []Word) panel.RunID {
 	for _, w := range words {
 		b = wire.AppendU64s(b, w.Attempt)
 	}
-	id := panel.RunID(xxh3.Hash128(b).Bytes())
-	if draft.Noted { // every founder has protocol 3
-		return id.AsSigned()
-	}
-	return id
+	return panel.RunID(xxh3.Hash128(b).Bytes()).AsSigned()
 }
 
 func firstView(draft panel.View, words []Word) panel.View {

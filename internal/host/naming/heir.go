@@ -137,7 +137,7 @@ func (e *ending) idle(v panel.View) bool {
 	mayHaveStored := func(p panel.Panel) bool {
 		return slices.ContainsFunc(p.Voters, func(voter panel.Voter) bool { return e.holds[relayOf(voter)].life != voter.Life })
 	}
-	return v.Number > e.record.View.Number && v.Noted && !slices.ContainsFunc(v.Panels, mayHaveStored) && !(alone(v) && len(unheard) > 0)
+	return v.Number > e.record.View.Number && !slices.ContainsFunc(v.Panels, mayHaveStored) && !(alone(v) && len(unheard) > 0)
 }
 
 // confirm repeats an heir's word that the run has ended, until enough relays have it.

@@ -12,7 +12,7 @@ import (
 // A node that a host's cluster file lacks may have been removed, or may have been added since.
 // Only a file that is as new as the view which names that node can tell.
 
-// isCurrent reports whether the host's is. A view from protocol 2 has no revision, so other nodes' stand in.
+// isCurrent reports whether the host's is. A view that 0.2.0 stored has no revision, so other nodes' stand in.
 func isCurrent(c Cluster, v panel.View) bool {
 	own, newest := c.Revisions()
 	return own >= cmp.Or(v.Revision, newest)

@@ -11,7 +11,6 @@ import (
 type drain struct{}
 
 func (drain) Send(f *wire.Frame) bool { f.Release(); return true }
-func (drain) Protocol() wire.Protocol { return wire.Newest }
 
 // newborn is a process with one relay, and its own clock.
 type newborn struct {
@@ -43,7 +42,7 @@ func (n *newborn) miss(d time.Duration) {
 func (n *newborn) attach() {
 	n.access.Attach(0, drain{})
 	status := make(wire.Status, 2)
-	n.access.Receive(n.now, 0, status.Frame(wire.Newest))
+	n.access.Receive(n.now, 0, status.Frame())
 	n.access.Report(n.now, false, func() mesh.Work { return mesh.Work{} })
 }
 

@@ -42,10 +42,9 @@ type Peer struct {
 	olderAtFirst time.Duration // older.most when it was first believed, had that hello been as late as it can have been
 	former       []uint64      // incarnations that have been replaced: see fence.go
 	contest      contest
-	calledAll    time.Time     // see mayCallAll
-	rebuffed     time.Time     // when one of them was last told so
-	protocol     wire.Protocol // in force with that incarnation; until there is one, the oldest
-	confirmed    bool          // it knows our incarnation too, and so our share
+	calledAll    time.Time // see mayCallAll
+	rebuffed     time.Time // when one of them was last told so
+	confirmed    bool      // it knows our incarnation too, and so our share
 	stalled      bool
 	heard        time.Time
 	greeted      time.Time
@@ -64,9 +63,6 @@ func (p *Peer) Incarnation() uint64 { return p.incarnation }
 
 // Epoch counts its restarts.
 func (p *Peer) Epoch() uint32 { return p.epoch }
-
-// Protocol returns the one to write in for it.
-func (p *Peer) Protocol() wire.Protocol { return p.protocol }
 
 // Heard returns when it last was.
 func (p *Peer) Heard() time.Time { return p.heard }
@@ -121,9 +117,9 @@ func (d *Directory) writeHello(now time.Time, p *Peer, echo uint64, ask bool, di
 	if !p.calledSince.After(p.heard) {
 		p.calledSince = now
 	}
-	b, draft := wire.Newest.Begin(nil)
+	b, draft := wire.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
-	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), dismissed)
+	b = wire.AppendU64s(append(b, wire.Protocol, wire.Protocol), dismissed)
 	b = wire.AppendNumbers(b, uint64(d.lifetime(now).most.Milliseconds()), uint64(d.awake.Milliseconds()))
 	born := d.birth()
 	return draft.End(wire.AppendNumbers(wire.AppendU64s(b, born.Life, born.Number), uint64(born.waited.Milliseconds())))
@@ -142,17 +138,14 @@ func (d *Directory) TakeHello(now time.Time, p *Peer, pkt wire.Packet) (valid, s
 	r := wire.NewReader(pkt.Payload)
 	outside := r.Enter()
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
-	protocol, agreed := wire.Agree(wire.Protocol(r.U8()), wire.Protocol(r.U8()))
+	r.U16() // its protocols, which the message itself has shown
 	span := func() time.Duration {
 		return time.Duration(r.Number(math.MaxInt64/4/uint64(time.Millisecond))) * time.Millisecond
 	}
 	dismissed, life := r.U64(), lifetime{span(), span()}
-	var born birth
-	if r.Protocol() >= 3 {
-		born = birth{wire.Serial{Life: r.U64(), Number: r.U64()}, span()}
-	}
+	born := birth{wire.Serial{Life: r.U64(), Number: r.U64()}, span()}
 	r.Leave(outside)
-	if r.Err() != nil || !agreed {
+	if r.Err() != nil {
 		return false, false
 	}
 	if dismissed == d.incarnation && !p.isFormer(pkt.From) {
@@ -169,7 +162,7 @@ func (d *Directory) TakeHello(now time.Time, p *Peer, pkt wire.Packet) (valid, s
 		return false, false
 	}
 	if adopted {
-		p.protocol, p.birth, p.contest, p.olderAtFirst = protocol, born, contest{}, life.most+now.Sub(cmp.Or(p.calledSince, now))-d.lifetime(now).least
+		p.birth, p.contest, p.olderAtFirst = born, contest{}, life.most+now.Sub(cmp.Or(p.calledSince, now))-d.lifetime(now).least
 		d.adopt(now, p, pkt.From)
 	}
 	if own := d.lifetime(now); alive && pkt.From == p.incarnation {

@@ -14,7 +14,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Carrier sends a Directory's hellos, once and with no promise, and hears what they have shown.
@@ -67,14 +66,11 @@ func New(cfg Config, now time.Time) *Directory {
 func (d *Directory) Of(h mesh.Host) *Peer {
 	p := d.peers[h]
 	if p == nil {
-		p = &Peer{Host: h, protocol: wire.Oldest, challenge: d.rand.Uint64() | 1}
+		p = &Peer{Host: h, challenge: d.rand.Uint64() | 1}
 		d.peers[h] = p
 	}
 	return p
 }
-
-// Protocol returns the one to write in for a host.
-func (d *Directory) Protocol(h mesh.Host) wire.Protocol { return d.Of(h).protocol }
 
 // InTouch returns a site's peers that are confirmed and have lately been heard, lowest first.
 func (d *Directory) InTouch(now time.Time, site mesh.Site) []*Peer {

@@ -31,7 +31,7 @@ func newAsker(now time.Time) (*Asker, *referred) {
 func TestAnAnswerGoesBackToTheHostThatReferredItsQuestion(t *testing.T) {
 	now, far := time.Unix(1e9, 0), mesh.Host{Site: 1, ID: 2}
 	a, posts := newAsker(now)
-	if !a.TakeReferral(now, far, wire.Append(wire.AppendBool(nil, false), wire.Newest, panel.Question{Ticket: panel.Ticket{Verb: panel.Check, Asker: 7}})) {
+	if !a.TakeReferral(now, far, wire.Append(wire.AppendBool(nil, false), panel.Question{Ticket: panel.Ticket{Verb: panel.Check, Asker: 7}})) {
 		t.Fatal("the referral is invalid")
 	}
 	if a.passBack(now, panel.Answer{Ticket: panel.Ticket{Asker: 8}}) || !a.passBack(now, panel.Answer{Ticket: panel.Ticket{Asker: 7}}) || !slices.Equal(*posts, referred{far}) {
@@ -45,7 +45,7 @@ func TestAHostPassesOnAnswersOnlyFromItsOwnSitesRelays(t *testing.T) {
 		a, _ := newAsker(now)
 		a.OnAnswer = func(time.Time, panel.Answer) { used = true }
 		answer := panel.Answer{Ticket: panel.Ticket{Verb: panel.Check}, Voter: panel.Voter{Site: mesh.Site(site), Life: 1}}
-		if valid := a.TakeReferral(now, mesh.Host{Site: 1}, wire.Append(wire.AppendBool(nil, true), wire.Newest, answer)); valid != want || used != want {
+		if valid := a.TakeReferral(now, mesh.Host{Site: 1}, wire.Append(wire.AppendBool(nil, true), answer)); valid != want || used != want {
 			t.Errorf("an answer of site %d is valid: %v, and used: %v", site, valid, used)
 		}
 	}

@@ -103,10 +103,6 @@ func (a *Asker) Ask(now time.Time, to mesh.Site, q panel.Question) {
 func (a *Asker) TakeAnswer(now time.Time, f *wire.Frame) (valid bool) {
 	answer, err := a.client.Open(f)
 	switch {
-	case errors.Is(err, panel.ErrUnsigned):
-		a.access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unsigned, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
-			Detail: "signs nothing, so newer hosts' jobs take it for silent"})
-		return true
 	case errors.Is(err, panel.ErrUnwarranted):
 		a.access.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.Unwarranted, Subject: mesh.RelaySubject(answer.Voter.Site, answer.Voter.Relay),
 			Detail: "says of a run what no host has signed, so those answers are dropped"})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/peers"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -20,8 +19,7 @@ const (
 	// mostReferrers bounds the askers that a host keeps in mind. One that is forgotten asks again.
 	mostReferrers = 1024
 	// mostReferred leaves a frame room for a packet's headers.
-	mostReferred  = wire.MaxFrame - 256
-	referralsFrom = wire.Protocol(3)
+	mostReferred = wire.MaxFrame - 256
 )
 
 type referrals struct {
@@ -47,10 +45,10 @@ func (a *Asker) refer(now time.Time, to mesh.Site, q panel.Question) {
 	if len(silent) == 0 {
 		return
 	}
-	hosts := slices.DeleteFunc(a.peers.InTouch(now, to), func(p *peers.Peer) bool { return p.Protocol() < referralsFrom })
+	hosts := a.peers.InTouch(now, to)
 	if len(hosts) > 0 {
 		r.turn, q.Relays = r.turn+1, silent
-		a.postReferral(now, hosts[r.turn%len(hosts)].Host, false, wire.Append(nil, wire.Newest, q))
+		a.postReferral(now, hosts[r.turn%len(hosts)].Host, false, wire.Append(nil, q))
 	}
 }
 
@@ -87,7 +85,7 @@ func (a *Asker) TakeReferral(now time.Time, from mesh.Host, payload []byte) (val
 func (a *Asker) passBack(now time.Time, answer panel.Answer) bool {
 	to, referred := a.referrals.referrers[answer.Asker]
 	if referred {
-		a.postReferral(now, to, true, wire.Append(nil, wire.Newest, answer))
+		a.postReferral(now, to, true, wire.Append(nil, answer))
 	}
 	return referred
 }

@@ -166,7 +166,7 @@ func (m *Mux) Dial(now time.Time, to mesh.Host, port uint16) *Stream {
 
 func (s *Stream) askToOpen(now time.Time) {
 	port := uint64(s.port)
-	s.handshake = &transport.Message{To: s.peer, Type: transport.TypeStream, Topic: 1 + port, Head: s.mux.head(nil, s.peer, kindOpen, s.id, port, 0)}
+	s.handshake = &transport.Message{To: s.peer, Type: transport.TypeStream, Topic: 1 + port, Head: appendHead(nil, kindOpen, s.id, port, 0)}
 	s.mux.transport.Send(now, s.handshake)
 }
 
@@ -179,22 +179,19 @@ func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
 	return s
 }
 
-func (m *Mux) head(b []byte, to mesh.Host, kind byte, id, number, closedAt uint64) []byte {
-	protocol := m.transport.Protocol(to)
-	b, draft := protocol.Begin(b)
+func appendHead(b []byte, kind byte, id, number, closedAt uint64) []byte {
+	b, draft := wire.Begin(b)
 	b = wire.AppendU64s(append(b, kind), id, number)
-	if tellsOfClose(protocol, kind) {
+	if tellsOfClose(kind) {
 		b = wire.AppendU64s(b, closedAt)
 	}
 	return draft.End(b)
 }
 
-func tellsOfClose(p wire.Protocol, kind byte) bool {
-	return p >= 3 && (kind == kindStop || kind == kindLast)
-}
+func tellsOfClose(kind byte) bool { return kind == kindStop || kind == kindLast }
 
 func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64) *transport.Message {
-	return m.sendHead(now, to, m.head(make([]byte, 0, headSize), to, kind, id, number, 0))
+	return m.sendHead(now, to, appendHead(make([]byte, 0, headSize), kind, id, number, 0))
 }
 
 func (m *Mux) sendHead(now time.Time, to mesh.Host, head []byte) *transport.Message {
@@ -206,7 +203,7 @@ func (m *Mux) sendHead(now time.Time, to mesh.Host, head []byte) *transport.Mess
 // turnAway answers a message that belongs to no stream. The answer keeps no
 // state here, so that a flood of such messages costs no memory.
 func (m *Mux) turnAway(now time.Time, to mesh.Host, kind byte, id uint64) {
-	m.transport.Post(now, to, transport.TypeStream, m.head(nil, to, kind, id, 0, 0), nil)
+	m.transport.Post(now, to, transport.TypeStream, appendHead(nil, kind, id, 0, 0), nil)
 }
 
 // Deliver implements transport.Handler.
@@ -215,7 +212,7 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 	outside := r.Enter()
 	kind, id, number := r.U8(), r.U64(), r.U64()
 	var closedAt uint64
-	if tellsOfClose(r.Protocol(), kind) {
+	if tellsOfClose(kind) {
 		closedAt = r.U64()
 	}
 	r.Leave(outside)

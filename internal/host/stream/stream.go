@@ -75,7 +75,7 @@ func (s *Stream) head(b []byte, kind byte, number uint64) []byte {
 	if s.closed {
 		closedAt = 1 + s.in.read
 	}
-	return s.mux.head(b, s.peer, kind, s.peerID, number, closedAt)
+	return appendHead(b, kind, s.peerID, number, closedAt)
 }
 
 // leftUnread reports whether the far end has closed the stream without reading all that was written here.

@@ -18,11 +18,11 @@ type inMemory []byte
 func (m inMemory) ReadAt(p []byte, at int64) (int, error)  { return copy(p, m[at:][:len(p)]), nil }
 func (m inMemory) WriteAt(p []byte, at int64) (int, error) { return copy(m[at:][:len(p)], p), nil }
 
-func encode(m message) []byte { return append(m.appendHead(nil, wire.Newest), m.body...) }
+func encode(m message) []byte { return append(m.appendHead(nil), m.body...) }
 
 func TestFrozenNews(t *testing.T) {
 	m := message{kind: kindHolds, name: Name{Job: 1}, first: 2, serial: 3, body: wire.AppendU64s([]byte{0, 0, 0, 4}, 5, 7)}
-	frozen.Check(t, "news", wire.Oldest, wire.Newest, encode(m), func(b []byte) error { _, err := decode(b); return err })
+	frozen.Check(t, "news", encode(m), func(b []byte) error { _, err := decode(b); return err })
 }
 
 // No two messages make an origin or a receiver panic, touch storage out of bounds, or call a wrong copy whole.

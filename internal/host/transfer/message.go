@@ -47,8 +47,8 @@ type message struct {
 	avoid mesh.SiteSet // not sent: if it is set, a direct piece may take detours through any other site
 }
 
-func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
-	b, draft := p.Begin(b)
+func (m *message) appendHead(b []byte) []byte {
+	b, draft := wire.Begin(b)
 	b = wire.AppendU64s(append(b, m.kind|uint8(m.manner), m.name.Kind), m.name.Job, m.digest.hashes.Hi, m.digest.hashes.Lo)
 	b = wire.AppendNumbers(b, m.name.Number, uint64(m.name.Group), uint64(m.name.Index), uint64(m.digest.size), uint64(m.digest.pieces))
 	b = wire.AppendNumbers(b, uint64(m.first), uint64(m.count), uint64(m.offset))

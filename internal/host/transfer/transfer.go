@@ -95,7 +95,7 @@ func (s *Service) Tick(now time.Time) {
 // prepare makes a message ready to send. Pieces take the planned paths, and the talk about them goes ahead.
 func (s *Service) prepare(to mesh.Host, m message) transport.Message {
 	out := transport.Message{To: to, Type: transport.TypeTransfer, Class: wire.Bulk, Mode: transport.Planned,
-		Head: m.appendHead(nil, s.transport.Protocol(to)), Body: m.body, Lasting: m.kind == kindAsk, Background: m.kind == kindPiece && m.manner&urgent == 0}
+		Head: m.appendHead(nil), Body: m.body, Lasting: m.kind == kindAsk, Background: m.kind == kindPiece && m.manner&urgent == 0}
 	switch {
 	case m.kind != kindPiece && m.name.Kind == objectKind: // it must not wait behind pieces that go its way
 		out.Class, out.Urgent = wire.Control, true

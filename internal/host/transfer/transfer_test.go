@@ -15,13 +15,13 @@ import (
 
 func TestFrozenMessage(t *testing.T) {
 	m := message{kind: kindPiece, name: Name{1, 2, 3, 4, 5}, digest: Digest{6, 7, xxh3.Uint128{Hi: 8, Lo: 9}}, first: 10, count: 1, offset: 11}
-	frozen.Check(t, "message", wire.Oldest, wire.Newest, m.appendHead(nil, wire.Newest), func(b []byte) error { _, err := decode(b); return err })
+	frozen.Check(t, "message", m.appendHead(nil), func(b []byte) error { _, err := decode(b); return err })
 }
 
 func TestTheLargestNumbersSurviveTheirEncoding(t *testing.T) {
 	want := message{kind: kindPiece, name: Name{math.MaxUint64, math.MaxUint8, math.MaxUint64, math.MaxUint32, math.MaxUint32},
 		digest: Digest{size: maxSize, pieces: maxSize}, first: maxSize, count: askPieces, offset: maxSize, body: []byte{1}}
-	if got, err := decode(append(want.appendHead(nil, wire.Newest), 1)); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := decode(append(want.appendHead(nil), 1)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -98,7 +98,7 @@ func (t *Transport) tickEchoes(now time.Time) {
 func (t *Transport) postAcks(now time.Time, p *peer, echoes []byte) {
 	a := &p.acks
 	var room [wire.MessageOverhead + 2]byte
-	head, draft := p.Protocol().Begin(room[:0])
+	head, draft := wire.Begin(room[:0])
 	head = draft.End(append(head, byte(len(a.owed)/ackSize), byte(len(echoes)/echoSize)))
 	body := append(a.owed, echoes...)
 	t.post(now, p, typeAck, head, body)

@@ -43,7 +43,7 @@ func (c carrier) SendScout(now time.Time, to mesh.Host, w ways.Way, flags wire.F
 	w.Relay.Send(now, wire.Clear(
 		wire.Header{Flags: flags | wire.Turn(w.Turn), Source: c.cfg.Self.ID, Dest: to.ID, Route: w.Path.Sites},
 		wire.Packet{From: c.incarnation, To: scout.To, Number: scout.Number, Type: uint8(typeScout),
-			Payload: wire.Append(nil, c.Protocol(to), scout.Sightings)}))
+			Payload: wire.Append(nil, scout.Sightings)}))
 }
 
 func (c carrier) WayLost()    { c.stale = true }

@@ -22,11 +22,11 @@ type Ticket struct {
 }
 
 // Defer returns the ticket for a frame that is being delivered, whose verdict must then
-// be Deferred. It reports false if the sender's protocol is too old for that.
-func (t *Transport) Defer(from mesh.Host, f *wire.Frame) (Ticket, bool) {
+// be Deferred.
+func (t *Transport) Defer(from mesh.Host, f *wire.Frame) Ticket {
 	p := t.peer(from)
 	pkt, _ := f.Peek()
-	return Ticket{p, p.Epoch(), pkt.Number}, p.Protocol() >= 3
+	return Ticket{p, p.Epoch(), pkt.Number}
 }
 
 // Want asks for deferred messages to be sent again. It returns the messages that ask, for the caller to cancel if they are no longer needed.
@@ -43,7 +43,7 @@ func (t *Transport) Want(now time.Time, tickets []Ticket) (asking []*Message) {
 	}
 	for _, p := range asked {
 		for some := range slices.Chunk(numbers[p], maxWanted) {
-			m := &Message{To: p.Host, Type: typeWant, Head: wire.Append(nil, p.Protocol(), some)}
+			m := &Message{To: p.Host, Type: typeWant, Head: wire.Append(nil, some)}
 			t.Send(now, m)
 			asking = append(asking, m)
 		}

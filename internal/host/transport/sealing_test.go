@@ -112,16 +112,16 @@ func TestARelayCannotSpeakForAHost(t *testing.T) {
 	type dismissal struct {
 		Challenge, Echo [8]byte
 		Ask             bool
-		Oldest, Newest  wire.Protocol
+		Protocols       [2]byte
 		Dismissed       [8]byte
 		Most, Least     uint64
 		Serial          [16]byte
 		Waited          uint64
 	}
 	forge(1, wire.Packet{From: seen.From, To: seen.To, Type: seen.Type, Payload: []byte("forged")})
-	forge(0, wire.Packet{From: seen.To, To: seen.From, Type: ack, Payload: append(wire.AppendU64s(wire.Append(nil, wire.Newest, uint8(1)), seen.Number), 0, 0, 0)})
+	forge(0, wire.Packet{From: seen.To, To: seen.From, Type: ack, Payload: append(wire.AppendU64s(wire.Append(nil, uint8(1)), seen.Number), 0, 0, 0)})
 	dismiss := wire.Packet{From: seen.To, Type: hello,
-		Payload: wire.Append(nil, wire.Newest, dismissal{Oldest: wire.Oldest, Newest: wire.Newest, Dismissed: [8]byte(wire.AppendU64s(nil, seen.From))})}
+		Payload: wire.Append(nil, dismissal{Dismissed: [8]byte(wire.AppendU64s(nil, seen.From))})}
 	forge(0, dismiss)
 	if len(in.order) != 1 || lost.acks != 0 || n.Hosts[0].Replaced() || n.Hosts[0].Stats().Rejected != 2 {
 		t.Errorf("%q arrived, with %d acknowledgements; replaced: %v", in.order, lost.acks, n.Hosts[0].Replaced())

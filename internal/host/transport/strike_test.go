@@ -13,8 +13,6 @@ import (
 // sieve is a relay that passes all but chunks.
 type sieve struct{ passed *[]*wire.Frame }
 
-func (sieve) Protocol() wire.Protocol { return wire.Newest }
-
 func (s sieve) Send(f *wire.Frame) bool {
 	if f.Kind() == wire.KindPacket && f.Class() == wire.Control {
 		*s.passed = append(*s.passed, f)
@@ -52,7 +50,7 @@ func TestAChunkThatFailsByManyWaysAsksForNewOnes(t *testing.T) {
 		}
 		for _, h := range hosts {
 			for _, id := range relays {
-				h.FromRelay(now, id, status.Frame(wire.Newest))
+				h.FromRelay(now, id, status.Frame())
 			}
 			h.Tick(now)
 			h.Flush(now)

@@ -17,11 +17,10 @@ type outpost struct {
 	flags []wire.Flags
 }
 
-func (*outpost) WayLost()                {}
-func (*outpost) WayCleared()             {}
-func (*outpost) TickBy(time.Time)        {}
-func (*outpost) Send(*wire.Frame) bool   { return true }
-func (*outpost) Protocol() wire.Protocol { return wire.Newest }
+func (*outpost) WayLost()              {}
+func (*outpost) WayCleared()           {}
+func (*outpost) TickBy(time.Time)      {}
+func (*outpost) Send(*wire.Frame) bool { return true }
 
 func (o *outpost) SendScout(_ time.Time, _ mesh.Host, _ Way, flags wire.Flags, _ Scout) {
 	o.flags = append(o.flags, flags)
@@ -38,7 +37,7 @@ func newOutpost(now time.Time) *outpost {
 
 func (o *outpost) live(now time.Time) {
 	status := wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}
-	o.atlas.access.Receive(now, 0, status.Frame(wire.Newest))
+	o.atlas.access.Receive(now, 0, status.Frame())
 	o.atlas.access.Tick(now)
 	o.Tick(now, false)
 }

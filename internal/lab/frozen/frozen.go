@@ -1,42 +1,33 @@
-// Package frozen holds encodings to the bytes that released protocols gave them. It is for tests.
+// Package frozen holds encodings to their bytes, so that none changes unnoticed. It is for tests.
 //
-// A package keeps them in testdata/protocol-N/NAME.hex. They are written once,
-// with BRAID_FREEZE=N in the environment, and never change after N's release.
+// A package keeps them in testdata/frozen/NAME.hex. After a change, raise wire.Protocol if that has been released, and write them all again:
+//
+//	BRAID_FREEZE=1 go test ./internal/... -run Frozen
 package frozen
 
 import (
 	"bytes"
-	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 )
 
-// Check fails unless encoded is what the newest protocol has frozen under that
-// name, and the bytes of every protocol pass decode, which may be nil.
-func Check[P ~uint8](t *testing.T, name string, oldest, newest P, encoded []byte, decode func([]byte) error) {
+// Check fails unless encoded is what has been frozen under that name, and passes decode, which may be nil.
+func Check(t *testing.T, name string, encoded []byte, decode func([]byte) error) {
 	t.Helper()
-	file := func(p P) string { return filepath.Join("testdata", fmt.Sprint("protocol-", p), name+".hex") }
-	if os.Getenv("BRAID_FREEZE") == fmt.Sprint(newest) {
-		must(t, os.MkdirAll(filepath.Dir(file(newest)), 0o755))
-		must(t, os.WriteFile(file(newest), fmt.Appendf(nil, "%x\n", encoded), 0o644))
+	file, got := filepath.Join("testdata", "frozen", name+".hex"), fmt.Appendf(nil, "%x\n", encoded)
+	if os.Getenv("BRAID_FREEZE") != "" {
+		must(t, os.MkdirAll(filepath.Dir(file), 0o755))
+		must(t, os.WriteFile(file, got, 0o644))
 	}
-	for p := oldest; p <= newest; p++ {
-		text, err := os.ReadFile(file(p))
-		must(t, err)
-		want, err := hex.DecodeString(string(bytes.TrimSpace(text)))
-		must(t, err)
-		if p == newest && !bytes.Equal(encoded, want) {
-			t.Errorf("%s has changed within protocol %d; docs/wire.md says how to add a field\n got %x\nwant %x", name, p, encoded, want)
-		}
-		if decode == nil {
-			continue
-		}
-		err = decode(want)
-		if err != nil {
-			t.Errorf("protocol %d's %s no longer decodes: %v", p, name, err)
-		}
+	want, err := os.ReadFile(file)
+	must(t, err)
+	if !bytes.Equal(got, want) {
+		t.Errorf("%s has changed. If that is meant, see docs/wire.md, and run: BRAID_FREEZE=1 go test ./internal/... -run Frozen\n got %swant %s", name, got, want)
+	}
+	if decode != nil {
+		must(t, decode(bytes.Clone(encoded)))
 	}
 }
 

@@ -55,8 +55,6 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 	return p
 }
 
-func (*pipe) Protocol() wire.Protocol { return wire.Newest }
-
 // Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
 	w, class := p.from.world, f.Class() // before any tampering

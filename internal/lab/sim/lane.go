@@ -34,8 +34,8 @@ func newPacketLane(p *pairing, far *process) *packetLane {
 		key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, secret), epoch)
 		return wire.AppendBool(append(key, 0, 0, 0), acks)
 	}
-	l := &packetLane{pairing: p, far: far, sender: udp.NewSender(id, wire.Newest, keys, p, p.now()),
-		receiver: udp.NewReceiver(id, wire.Newest, keys, func(f *wire.Frame) { far.fromLane(p.site, f) }, far.now())}
+	l := &packetLane{pairing: p, far: far, sender: udp.NewSender(id, keys, p, p.now()),
+		receiver: udp.NewReceiver(id, keys, func(f *wire.Frame) { far.fromLane(p.site, f) }, far.now())}
 	l.poller = func() {
 		l.woken = false
 		l.sender.Wake()

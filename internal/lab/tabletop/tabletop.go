@@ -59,8 +59,6 @@ func (n *Network) Restart(site mesh.Site) {
 
 type port struct{ *Host }
 
-func (port) Protocol() wire.Protocol { return wire.Newest }
-
 func (p port) Send(f *wire.Frame) bool {
 	if f.Kind() != wire.KindPacket {
 		f.Release()
@@ -96,7 +94,7 @@ func (n *Network) Step() {
 		}
 	}
 	for _, h := range n.Hosts {
-		h.FromRelay(n.Now, 0, h.status.Frame(wire.Newest))
+		h.FromRelay(n.Now, 0, h.status.Frame())
 		h.Tick(n.Now)
 		if h.Above != nil {
 			h.Above(n.Now)

@@ -10,7 +10,7 @@ import (
 // Build is a program, and which of a site's nodes run it.
 type Build struct {
 	Release    string `json:"release"`
-	Protocol   int    `json:"protocol"` // the newest that it speaks
+	Protocol   int    `json:"protocol"`
 	Relays     []int  `json:"relays"`
 	Hosts      []int  `json:"hosts"`
 	Controller bool   `json:"controller"`

@@ -35,8 +35,6 @@ type Port interface {
 	// Send queues f and keeps it, or returns false if the queue is full.
 	// It never blocks and never calls back.
 	Send(f *wire.Frame) bool
-	// Protocol returns the one that the two ends have agreed on.
-	Protocol() wire.Protocol
 }
 
 // Window returns the bytes of one class that one client may have queued at a
@@ -47,16 +45,15 @@ func Window(l wire.LaneStatus) int {
 
 // Relay is one relay as its client sees it.
 type Relay struct {
-	ID       uint8
-	port     Port          // nil while not connected
-	protocol wire.Protocol // of its last port
-	alive    bool
-	heard    time.Time
-	asked    time.Time // of the oldest frame sent since heard; zero if none
-	homed    time.Time // when work was first reported on this connection
-	status   wire.Status
-	sent     [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
-	freeAt   []time.Time            // likewise: when a slow lane will have sent this node's last chunk
+	ID     uint8
+	port   Port // nil while not connected
+	alive  bool
+	heard  time.Time
+	asked  time.Time // of the oldest frame sent since heard; zero if none
+	homed  time.Time // when work was first reported on this connection
+	status wire.Status
+	sent   [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
+	freeAt []time.Time            // likewise: when a slow lane will have sent this node's last chunk
 
 	accuses []uint8
 	sick    bool
@@ -201,7 +198,6 @@ func (s *Set) Attach(id uint8, port Port) {
 	if r := s.Relay(id); r != nil {
 		r.port, r.asked, r.homed, r.hosts = port, time.Time{}, time.Time{}, nil
 		if port != nil {
-			r.protocol = port.Protocol()
 			s.connections++
 		}
 		clear(r.status)

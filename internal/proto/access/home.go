@@ -131,7 +131,7 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 	w := work()
 	w.Diagnoses, w.Revision = c.Findings.Standing(now), c.Revision
 	w.Builds = []mesh.Build{wire.OwnBuild()}
-	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, home.protocol, w)))
+	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, w)))
 }
 
 // Diagnoses returns what the client has found wrong, and what its site says of it.

@@ -10,8 +10,6 @@ import (
 
 type sink struct{}
 
-func (sink) Protocol() wire.Protocol { return wire.Newest }
-
 func (sink) Send(f *wire.Frame) bool { f.Release(); return true }
 
 // rig is a node of site 0 with two relays, which both have a lane to site 1.
@@ -32,7 +30,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) hear(t *testing.T, id uint8, released uint32) {
 	status := wire.Status{{}, {Up: true, Rate: 1e8, Released: [wire.Classes]uint32{wire.Bulk: released}}}
-	if err := r.Heard(r.now, id, status.Frame(wire.Newest)); err != nil {
+	if err := r.Heard(r.now, id, status.Frame()); err != nil {
 		t.Fatal(err)
 	}
 }

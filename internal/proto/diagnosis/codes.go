@@ -26,7 +26,6 @@ var (
 	SiteLeftOut = define("site_left_out", Warning, "the others go on; to bring it back, start its ranks again with the same job name")
 	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
 	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
-	Unsigned    = define("unsigned", Warning, "upgrade it; relays go before hosts")
 	Unwarranted = define("unwarranted", Warning, "check that relay's disk; if that is sound, revoke its key")
 	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")
 

@@ -137,8 +137,8 @@ func TestAPeerIsJudgedByItsLatestCertificate(t *testing.T) {
 func TestFrozenPackets(t *testing.T) {
 	a, b := start(0, 1), start(1, 2)
 	meet(t, a, b)
-	frozen.Check(t, "signed", wire.Newest, wire.Newest, a.hello(b).Payload, nil)
-	frozen.Check(t, "sealed", wire.Newest, wire.Newest, seal(a, b, a.Next(b.host)).B, nil)
+	frozen.Check(t, "signed", a.hello(b).Payload, nil)
+	frozen.Check(t, "sealed", seal(a, b, a.Next(b.host)).B, nil)
 }
 
 func FuzzSignedPacket(f *testing.F) {

@@ -40,7 +40,7 @@ func signedText(from, to mesh.Host, p wire.Packet, payload []byte) []byte {
 // Sign returns p for wire.Clear, with this process's share, its certificate and a signature around the payload.
 func (r *Ring) Sign(to mesh.Host, p wire.Packet) wire.Packet {
 	certificate, sign := r.credentials.Certificate()
-	payload := slices.Concat(wire.Append(nil, wire.Newest, introduction{r.self.share, certificate}), p.Payload)
+	payload := slices.Concat(wire.Append(nil, introduction{r.self.share, certificate}), p.Payload)
 	p.Payload = append(payload, sign(signedText(r.self.host, to, p, payload))...)
 	return p
 }

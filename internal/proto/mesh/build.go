@@ -11,7 +11,7 @@ const MaxBuilds = 4
 // Build is a program that some of a site's nodes run. A node that reports its own leaves out who it is.
 type Build struct {
 	Release  string
-	Protocol uint8 // the newest that it speaks
+	Protocol uint8
 
 	Relays, Hosts HostSet // by ID
 	Controller    bool

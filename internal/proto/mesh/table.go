@@ -27,10 +27,10 @@ type Row struct {
 	Unheard SiteSet
 
 	// Restarted has the hosts that have started again since the last of their processes in Ended, even if they are not reporting.
-	Restarted HostSet `since:"3"`
+	Restarted HostSet
 
 	// Garbled has the sites whose gossip keeps arriving damaged. Their lanes look for other partners.
-	Garbled SiteSet `since:"3"`
+	Garbled SiteSet
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`

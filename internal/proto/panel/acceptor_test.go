@@ -134,7 +134,7 @@ func TestAClaimFindsEveryRelatedRunThatIsUnfinished(t *testing.T) {
 	}
 	var got []RunID
 	for q, more := ask(Claim, 999, view(0)), true; more; q.After = got[len(got)-1] {
-		answer, err := wire.Unseal[Answer](a.Answer(q).Frame(wire.Header{}))
+		answer, err := wire.Unseal[Answer](wire.Sealed(wire.Header{}, a.Answer(q)))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -188,7 +188,7 @@ func TestTheLargestRecordStillFitsAnAnswer(t *testing.T) {
 		}
 	}
 	answer := a.Answer(ask(Read, 1, View{}))
-	if granted == MaxRecord-1 || len(answer.Records[0].View.State) != granted || answer.Frame(wire.Header{Route: make([]mesh.Site, mesh.MaxSites)}) == nil {
+	if granted == MaxRecord-1 || len(answer.Records[0].View.State) != granted || wire.Sealed(wire.Header{Route: make([]mesh.Site, mesh.MaxSites)}, answer) == nil {
 		t.Errorf("it took a state of %d bytes", granted)
 	}
 }

@@ -93,7 +93,7 @@ func (x index) shelved(id RunID) bool {
 	return len(x.shelf.signers) > 0 && x.shelf.holds(x.decodeWarranted(id, x.tx.Get(keyRun+id.key())))
 }
 
-// decodeWarranted passes over whatever a relay of protocol 2 has stored of a signed run. Nobody would believe that, and no host that signs has counted on it.
+// decodeWarranted passes over whatever a relay of 0.2.0 has stored of a signed run. Nobody would believe that, and no host that signs has counted on it.
 func (x index) decodeWarranted(id RunID, value []byte) entry {
 	e := x.decodeValue(id, value)
 	if id.Signed() && e.Standing.Finished() {

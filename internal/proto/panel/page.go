@@ -18,7 +18,7 @@ type page struct {
 // fits takes the room for so many bytes and some warrants, and adds their certificates.
 func (p *page) fits(x index, size int, warrants ...Warrant) bool {
 	all := x.certify(p.certificates, warrants...)
-	p.room -= size + len(wire.Append(nil, wire.Newest, warrants)) + len(wire.Append(nil, wire.Newest, all[len(p.certificates):]))
+	p.room -= size + len(wire.Append(nil, warrants)) + len(wire.Append(nil, all[len(p.certificates):]))
 	if len(all) > mostCertificates || (p.room < 0 && len(p.records)+len(p.finished) > 0) {
 		return false
 	}
@@ -34,7 +34,7 @@ func (p *page) add(x index, e entry) (fits bool) {
 			p.finished, p.endings = append(p.finished, Finished{e.Run, e.Elastic, e.Standing == Ended}), append(p.endings, e.warrants.Standing)
 		}
 	case len(p.records) < mostRecords:
-		fits = p.fits(x, len(wire.Append(nil, wire.Newest, e.Record)), e.warrants.View, e.warrants.Standing)
+		fits = p.fits(x, len(wire.Append(nil, e.Record)), e.warrants.View, e.warrants.Standing)
 		if fits {
 			p.records, p.warrants = append(p.records, e.Record), append(p.warrants, e.warrants)
 		}

@@ -11,7 +11,7 @@ import (
 // A relay has missed whatever hosts stored while it was down, and its disk may be old or empty. So in each life it pulls, in the
 // background: every run from every site, since founders at any may count on it.
 // It takes views, fences and ends, which are facts. It takes no promise, acceptance or copy, so a pull never makes it a voter.
-// It takes none of those facts without its warrant. A page that its sender has not signed, as none of protocol 2 is, makes that no source, and no elder met.
+// It takes none of those facts without its warrant. It takes no page that its sender has not signed.
 //
 // One that runs can miss an end too, and nobody tells it again. So relays compare sums of their ends, and pull anew if those differ.
 
@@ -29,8 +29,6 @@ const (
 	introductions = 2 * time.Second
 	// pullPatience is how long a site that seems to be in reach may give no page, before the relay stops waiting for it. It goes on asking.
 	pullPatience = 4 * time.Second
-	// unsignedAgain is how often a relay that signs nothing is pulled from, while more sources are needed: it may have been upgraded.
-	unsignedAgain = 10 * time.Second
 )
 
 // Address names a relay.
@@ -54,13 +52,13 @@ type Pull struct {
 	Records  []Record   `most:"64"`
 	CaughtUp bool       // its sender has had all that its own site knows
 	Pulled   mesh.SiteSet
-	Copies   []uint64 `since:"3" most:"64"` // its sender's, of each of the records
+	Copies   []uint64 `most:"64"` // its sender's, of each of the records
 
-	Warrants     []Warrants   `since:"3" most:"64"`  // likewise
-	Endings      []Warrant    `since:"3" most:"512"` // of each of the finished
-	Certificates Certificates `since:"3" most:"64"`
+	Warrants     []Warrants   `most:"64"`  // likewise
+	Endings      []Warrant    `most:"512"` // of each of the finished
+	Certificates Certificates `most:"64"`
 	// A page's sender signs all the rest with its own.
-	Certificate, Signature []byte `since:"3"`
+	Certificate, Signature []byte
 }
 
 // Finished is all that is left of a run.
@@ -90,7 +88,6 @@ type catching struct {
 	done     bool
 	vacant   bool    // it has no other relay
 	sources  []uint8 // that it has had everything from
-	unsigned []uint8 // those of them that may not have sent it
 	ends     uint64  // of the last of those
 	turn     int
 	advanced time.Time // when it was first asked, or last gave a page
@@ -126,7 +123,7 @@ func (d *Desk) HasPulled(site mesh.Site) bool {
 func (d *Desk) sources() (relays []Address) {
 	for site, c := range d.catching {
 		for _, id := range c.sources {
-			if len(relays) < mostNamedSources && !slices.Contains(c.unsigned, id) {
+			if len(relays) < mostNamedSources {
 				relays = append(relays, Address{mesh.Site(site), id})
 			}
 		}
@@ -138,8 +135,7 @@ func (d *Desk) sources() (relays []Address) {
 func (d *Desk) untried(now time.Time, site mesh.Site, peers Peers) []uint8 {
 	c := d.catching[site]
 	return slices.DeleteFunc(slices.Clone(peers.InReach(now, site)), func(id uint8) bool {
-		again := slices.Contains(c.unsigned, id) && ((c.tries > 0 && c.request.To.Relay == id) || now.Sub(c.advanced) >= unsignedAgain)
-		return d.address() == Address{site, id} || (slices.Contains(c.sources, id) && !again)
+		return d.address() == Address{site, id} || slices.Contains(c.sources, id)
 	})
 }
 
@@ -230,14 +226,11 @@ func (d *Desk) TakePull(p Pull, peers Peers) {
 	if c.tries == 0 || c.merging || p.Life != d.self.Life || p.From != c.request.To || p.After != c.request.After {
 		return
 	}
-	if len(p.Signature) > 0 && !p.genuine(d.examiner.notary) {
+	if !p.genuine(d.examiner.notary) {
 		return
 	}
 	if p.After == (RunID{}) {
-		c.first = Pull{CaughtUp: p.CaughtUp, Pulled: p.Pulled, Ends: p.Ends, Signature: p.Signature}
-	}
-	if len(p.Signature) == 0 {
-		c.first.Signature, p.Copies = nil, nil
+		c.first = Pull{CaughtUp: p.CaughtUp, Pulled: p.Pulled, Ends: p.Ends}
 	}
 	var merged []mergedRun
 	var whole bool
@@ -264,12 +257,8 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 		peers.Send(now, c.request)
 		return
 	}
-	isSender, signed := func(id uint8) bool { return id == p.From.Relay }, len(c.first.Signature) > 0
+	isSender := func(id uint8) bool { return id == p.From.Relay }
 	c.sources, c.tries, c.ends = append(slices.DeleteFunc(c.sources, isSender), p.From.Relay), 0, c.first.Ends
-	c.unsigned = slices.DeleteFunc(c.unsigned, isSender)
-	if !signed {
-		c.unsigned = append(c.unsigned, p.From.Relay)
-	}
 	c.done = c.done || c.first.CaughtUp || len(c.sources) >= mostSources
 	var gained mesh.SiteSet
 	if site == d.self.Site {
@@ -285,7 +274,7 @@ func (d *Desk) turnPage(now time.Time, p Pull, peers Peers) {
 			}
 		}})
 	}
-	if signed && slices.Contains(d.unmet, p.From) {
+	if slices.Contains(d.unmet, p.From) {
 		d.add(&chore{vital: true, run: func(a *Acceptor, x index) {
 			if a.self.Life == p.Life {
 				x.meet(p.From)

@@ -61,13 +61,13 @@ type Question struct {
 	Gone      []Process `most:"64"` // with any verb from Claim to Fence
 	Stamp     Stamp     // the asker's, for Check
 	After     RunID     // for Look and Claim: only runs whose ids are higher
-	Uncounted bool      `since:"3"` // for Check: the asker is not the run's delegate at this site. See Answer.Checks
-	Wills     WillRange `since:"3"` // for Read: those that it wants from the archive
-	Note      Note      `since:"3"` // for Check: what the relay is to add to its own
+	Uncounted bool      // for Check: the asker is not the run's delegate at this site. See Answer.Checks
+	Wills     WillRange // for Read: those that it wants from the archive
+	Note      Note      // for Check: what the relay is to add to its own
 
 	// Client.Frame sets these.
-	Warrants    Warrants `since:"3"`
-	Certificate []byte   `since:"3"`
+	Warrants    Warrants
+	Certificate []byte
 }
 
 // record returns what the question says of its run.
@@ -119,20 +119,20 @@ type Answer struct {
 	Pulled     mesh.SiteSet // the sites that this disk has ever pulled from, or a sibling had when it was copied
 	Checks     uint32       // with Read: rises while the run's delegate at this site asks how it stands
 
-	Sources []Address `since:"3" most:"8"`   // with Claim: relays from which this life has pulled every run
-	Edition Edition   `since:"3"`            // of the relay's cluster file
-	Unmet   []Address `since:"3" most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
+	Sources []Address `most:"8"` // with Claim: relays from which this life has pulled every run
+	Edition Edition   // of the relay's cluster file
+	Unmet   []Address `most:"352"` // that file's relays which may know of runs from before this disk: see elders.go
 	// Copied has the first few of other relays' copies of the run that this one has taken in. It has any fence that they had by then.
-	Copied []uint64    `since:"3" most:"8"`
-	Unread bool        `since:"3"` // see ErrUnread
-	Wills  []mesh.Will `since:"3" most:"256"`
-	Note   Note        `since:"3"` // if the question had one
+	Copied []uint64    `most:"8"`
+	Unread bool        // see ErrUnread
+	Wills  []mesh.Will `most:"256"`
+	Note   Note        // if the question had one
 	// Witnessed, with Fence, has those of Record.Gone that the relay has seen end, or been told of by a host, and not only by another relay.
-	Witnessed []Process `since:"3" most:"64"`
+	Witnessed []Process `most:"64"`
 
-	Warrant      Warrant      `since:"3"`           // of Standing
-	Warrants     []Warrants   `since:"3" most:"64"` // of each of the records
-	Certificates Certificates `since:"3" most:"64"`
+	Warrant      Warrant      // of Standing
+	Warrants     []Warrants   `most:"64"` // of each of the records
+	Certificates Certificates `most:"64"`
 }
 
 // These are the tags on Answer.Records, Answer.Sources and Answer.Copied.
@@ -144,16 +144,4 @@ func (a *Answer) Record() (r Record, ok bool) {
 		return Record{}, false
 	}
 	return a.Records[0], true
-}
-
-// Frame encodes the question with no signature, as a host of protocol 2 does. It returns nil if that is too large.
-func (q Question) Frame(h wire.Header) *wire.Frame {
-	h.Kind = wire.KindQuestion
-	return wire.Sealed(h, q)
-}
-
-// Frame encodes the answer with no tag, given the header that wire.Frame.Back returned for its question.
-func (a Answer) Frame(back wire.Header) *wire.Frame {
-	back.Kind = wire.KindAnswer
-	return wire.Sealed(back, a)
 }

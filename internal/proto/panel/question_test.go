@@ -21,7 +21,7 @@ func samples() (Question, Answer, Pull) {
 }
 
 func checkFrozen[T any](t *testing.T, name string, f *wire.Frame) {
-	frozen.Check(t, name, wire.Oldest, wire.Newest, f.B, func(b []byte) error {
+	frozen.Check(t, name, f.B, func(b []byte) error {
 		f := &wire.Frame{B: b}
 		if err := f.Validate(); err != nil {
 			return err
@@ -34,8 +34,8 @@ func checkFrozen[T any](t *testing.T, name string, f *wire.Frame) {
 func TestFrozenFrames(t *testing.T) {
 	q, a, p := samples()
 	h := wire.Header{Route: []mesh.Site{1, 0}}
-	checkFrozen[Question](t, "question", q.Frame(h))
-	checkFrozen[Answer](t, "answer", a.Frame(h))
+	checkFrozen[Question](t, "question", wire.Sealed(wire.Header{Kind: wire.KindQuestion, Route: h.Route}, q))
+	checkFrozen[Answer](t, "answer", wire.Sealed(wire.Header{Kind: wire.KindAnswer, Route: h.Route}, a))
 	checkFrozen[Pull](t, "pull", p.Frame(h.Route))
 }
 
@@ -43,17 +43,17 @@ func TestFrozenFrames(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	q, a, p := samples()
 	for q.Verb = Check; q.Verb <= End; q.Verb++ {
-		f.Add(wire.Append(nil, wire.Newest, q))
+		f.Add(wire.Append(nil, q))
 	}
-	f.Add(wire.Append(nil, wire.Newest, a))
-	f.Add(wire.Append(nil, wire.Newest, p))
+	f.Add(wire.Append(nil, a))
+	f.Add(wire.Append(nil, p))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = wire.Decode[Answer](b)
 		a := start(new(Memory))
 		a.examiner.notary = badge.OfRelay(0, 0, 0)
 		life := a.Answer(ask(Store, 1, view(1, 0))).Voter.Life
 		if q, err := wire.Decode[Question](b); err == nil {
-			if _, err := wire.Unseal[Answer](a.Answer(q).Frame(wire.Header{})); err != nil {
+			if _, err := wire.Unseal[Answer](wire.Sealed(wire.Header{}, a.Answer(q))); err != nil {
 				t.Errorf("the answer to %+v: %v", q, err)
 			}
 		}

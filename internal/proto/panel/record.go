@@ -63,7 +63,7 @@ type View struct {
 	State  []byte      // the hosts' own: relays never read it
 	// Revision is that of a cluster file which lists every seat and voter; zero if that is not known.
 	Revision uint32 `format:"3"`
-	// Noted means that no delegate acts on a commit before there is a Note of it.
+	// Noted is never set or read now. Disks have views with it, and their warrants cover it.
 	Noted bool `format:"3"`
 }
 

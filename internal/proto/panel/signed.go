@@ -22,9 +22,6 @@ import (
 
 const tagSize = 16
 
-// ErrUnsigned is for a message from a node of protocol 2, where that will not do.
-var ErrUnsigned = errors.New("it is not signed")
-
 // ErrUnwarranted is for an answer that its voter has given, with a fact that no host has signed.
 var ErrUnwarranted = errors.New("it has a fact with no good warrant")
 
@@ -112,19 +109,16 @@ func (c *Client) Frame(q Question, h wire.Header) *wire.Frame {
 	if known && q.Verb <= Claim { // these are repeated so often that certificates would fill a slow link
 		q.Certificate = nil
 	}
-	body := wire.Append(wire.Block(q), wire.Newest, self)
+	body := wire.Append(wire.Block(q), self)
 	h.Kind = wire.KindQuestion
 	return wire.With(h, append(body, sign(questionText(to, body))...))
 }
 
-// Open decodes an answer. The error is ErrUnsigned or keyring.ErrForged if it is whole, but its
-// voter is not known to have given it to this process. With ErrUnsigned and ErrUnwarranted it returns the voter alone.
+// Open decodes an answer. The error is keyring.ErrForged if it is whole, but its
+// voter is not known to have given it to this process. With ErrUnwarranted it returns the voter alone.
 func (c *Client) Open(f *wire.Frame) (Answer, error) {
 	a, r := wire.UnsealFirst[Answer](f)
 	r.Require(a.Voter.Life != 0 && a.Voter.Site == f.Source().Site && a.Voter.Site < mesh.MaxSites)
-	if r.Err() == nil && r.Len() == 0 {
-		return Answer{Voter: a.Voter}, ErrUnsigned
-	}
 	from := wire.Read[answering](&r)
 	text, tag := f.Body()[:len(f.Body())-r.Len()], r.Rest()
 	if err := r.Err(); err != nil {
@@ -186,8 +180,8 @@ func ReadQuestion(f *wire.Frame) (Asked, error) {
 	q, r := wire.UnsealFirst[Question](f)
 	asked := Asked{Question: q, back: f.Back()}
 	asked.back.Kind = wire.KindAnswer
-	if r.Err() == nil && r.Len() > 0 {
-		asked.from = wire.Read[asking](&r)
+	asked.from = wire.Read[asking](&r)
+	if r.Err() == nil {
 		asked.text = questionText(f.Dest().Site, f.Body()[:len(f.Body())-r.Len()])
 		asked.signature = slices.Clone(r.Rest())
 	}
@@ -195,22 +189,7 @@ func ReadQuestion(f *wire.Frame) (Asked, error) {
 }
 
 // Admit checks a question before Ask, gives it its certificate if that was left out, and returns what encodes its answers. That gives nil for one that is too large.
-//
-// A host of protocol 2 signs nothing, and any relay can pass for one. So such a question changes nothing of a signed run, and its answer has no tag.
 func (d *Desk) Admit(q *Asked) (encode func(Answer) *wire.Frame, err error) {
-	switch {
-	case q.text != nil:
-		return d.admitSigned(q)
-	case q.Note != Note{} || len(q.Warrants.View)+len(q.Warrants.Standing) > 0 || (q.Run.Signed() && q.Verb >= Claim):
-		return nil, ErrUnsigned
-	}
-	return func(a Answer) *wire.Frame {
-		a.Warrant, a.Warrants, a.Certificates = nil, nil, nil
-		return a.Frame(q.back)
-	}, nil
-}
-
-func (d *Desk) admitSigned(q *Asked) (encode func(Answer) *wire.Frame, err error) {
 	if len(q.Certificate) == 0 {
 		q.Certificate = d.certificates[q.from.Signer]
 	}
@@ -236,7 +215,7 @@ func (d *Desk) admitSigned(q *Asked) (encode func(Answer) *wire.Frame, err error
 		self.Card = []card{{d.private.Share(), certificate, sign(cardText(d.private.Share()))}}
 	}
 	return func(a Answer) *wire.Frame {
-		body := wire.Append(wire.Block(a), wire.Newest, self)
+		body := wire.Append(wire.Block(a), self)
 		f := wire.With(back, append(body, keyring.Tag(key, body)[:tagSize]...))
 		if f == nil { // the card goes alone, and the host asks again
 			f = self.untagged(back, a.Voter)
@@ -252,7 +231,7 @@ func (d *Desk) Plea(q *Asked) *wire.Frame {
 
 // untagged returns an answer that counts for nothing.
 func (a answering) untagged(back wire.Header, by Voter) *wire.Frame {
-	return wire.With(back, wire.Append(wire.Block(Answer{Ticket: Ticket{Verb: Check}, Voter: by}), wire.Newest, a))
+	return wire.With(back, wire.Append(wire.Block(Answer{Ticket: Ticket{Verb: Check}, Voter: by}), a))
 }
 
 // caller is a process that has asked a Desk.
@@ -263,7 +242,7 @@ type caller struct {
 
 func (p Pull) text() []byte {
 	p.Signature = nil
-	sum := sha256.Sum256(wire.Append(nil, wire.Newest, p))
+	sum := sha256.Sum256(wire.Append(nil, p))
 	return append([]byte("braid page\x00"), sum[:]...)
 }
 

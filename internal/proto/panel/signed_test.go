@@ -52,13 +52,15 @@ func TestAnAnswerIsGoodOnlyForTheProcessThatAsked(t *testing.T) {
 	}
 }
 
-func TestAHostOfProtocol2ChangesOnlyUnsignedRuns(t *testing.T) {
+func TestAQuestionOrAnAnswerThatNobodyHasSignedIsMalformed(t *testing.T) {
 	c := newOffice(t, 1).clerks[0]
 	for verb := Check; verb <= End; verb++ {
-		_, unsigned := c.serve(ask(verb, 1, View{}).Frame(atHome))
-		_, signed := c.serve(ofSigned(verb, 1, View{}).Frame(atHome))
-		if unsigned != nil || errors.Is(signed, ErrUnsigned) != (verb >= Claim) {
-			t.Errorf("verb %d: %v, and of a signed run %v", verb, unsigned, signed)
+		for _, q := range []Question{ask(verb, 1, View{}), ofSigned(verb, 1, View{})} {
+			_, asked := c.serve(wire.Sealed(atHome, q))
+			_, answered := newClient(0).Open(wire.Sealed(atHome, c.ask(q)))
+			if !errors.Is(asked, wire.ErrMalformed) || !errors.Is(answered, wire.ErrMalformed) {
+				t.Errorf("verb %d: %v, and its answer %v", verb, asked, answered)
+			}
 		}
 	}
 }
@@ -85,7 +87,7 @@ func TestWarrantsReachAnEmptyDisk(t *testing.T) {
 	}
 }
 
-func TestWhatARelayOfProtocol2StoredOfASignedRunDoesNotSilenceIt(t *testing.T) {
+func TestWhatFormat2HasOfASignedRunDoesNotSilenceIt(t *testing.T) {
 	c, host := newOffice(t, 1).clerks[0], newClient(0)
 	_ = c.disk.Update(func(tx Tx) {
 		open := entry{copy: 1, Record: Record{Run: run(1).AsSigned(), Name: name, Standing: Open, View: view(2, 0)}}
@@ -112,8 +114,8 @@ func TestARelayIsASourceOnlyOnceItHasSignedItsPages(t *testing.T) {
 	}
 	c.start()
 	for _, signs = range []bool{false, true} {
-		o.wait(unsignedAgain + time.Second)
-		if c.CatchingUp(o.now) || !c.HasPulled(0) || slices.Contains(c.sources(), o.clerks[1].Address) != signs {
+		o.wait(11 * time.Second)
+		if c.CatchingUp(o.now) || c.HasPulled(0) != signs || slices.Contains(c.sources(), o.clerks[1].Address) != signs {
 			t.Errorf("its sibling signs: %v; it has pulled: %v; its sources: %v", signs, c.HasPulled(0), c.sources())
 		}
 	}

@@ -13,12 +13,13 @@ import (
 //
 // A warrant is good even once its key has been revoked. Otherwise to replace a key would wipe its runs from every disk.
 
-// signedMark ends the id of a run that has warrants. Since the id says so, no relay can pass the run off as one of protocol 2.
+// signedMark ends the id of a run that has warrants. Since the id says so, no relay can pass the run off as one without.
+// Every new run has it. Disks still have runs from 0.2.0 that do not, which founders must find and end.
 var signedMark = [...]byte{0x5e, 0xa1, 0xed, 0x03}
 
 const markAt = len(RunID{}) - len(signedMark)
 
-// AsSigned returns the id for a run whose founders all sign.
+// AsSigned returns the id with that mark.
 func (id RunID) AsSigned() RunID {
 	copy(id[markAt:], signedMark[:])
 	return id
@@ -143,7 +144,7 @@ func (e *examiner) believes(r *Record, w Warrants, cs Certificates) bool {
 	return e.believesStanding(r.Run, r.Standing, w.Standing, cs) && (r.Standing.Finished() || e.warrants(w.View, r.viewText(), cs))
 }
 
-// warrantsAt returns those of a message's record. A message of protocol 2 has none.
+// warrantsAt returns those of a message's record. A relay that lies may leave them out.
 func warrantsAt(all []Warrants, i int) Warrants {
 	if i >= len(all) {
 		return Warrants{}

@@ -24,7 +24,7 @@ const checkupSize = MessageOverhead + 15 // at most
 // Frame encodes the checkup, followed by padding zeros.
 func (c Checkup) Frame(padding int) *Frame {
 	f := New(Header{Kind: KindCheckup}, checkupSize+padding)
-	f.B = Append(f.B, Newest, c)
+	f.B = Append(f.B, c)
 	f.B = append(f.B, make([]byte, padding)...)
 	return f
 }

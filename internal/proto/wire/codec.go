@@ -12,11 +12,11 @@ import (
 // Reader decodes fields in order. After the first bad field every read gives
 // zero, so a decoder checks Err once, at its end.
 type Reader struct {
-	rest     []byte
-	protocol Protocol // of the message that it is in
-	bad      bool
-	damaged  bool // what was bad was a seal
-	stored   bool // see DecodeStored
+	rest    []byte
+	format  Format // of the message that it is in
+	bad     bool
+	damaged bool // what was bad was a seal
+	stored  bool // see DecodeStored
 }
 
 // NewReader returns a reader that borrows b.

@@ -10,7 +10,7 @@ type Echo struct {
 
 // Frame encodes the echo.
 func (e Echo) Frame(route []mesh.Site) *Frame {
-	return With(Header{Kind: KindEcho, Route: route}, Append(nil, Newest, e))
+	return With(Header{Kind: KindEcho, Route: route}, Append(nil, e))
 }
 
 // Answered returns the answer to the echo that has arrived in f.

@@ -264,7 +264,7 @@ func (f *Frame) Bounce() *Frame {
 		return nil
 	}
 	number := binary.BigEndian.Uint64(f.Body()[offNumber:])
-	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: f.wayBack()}, Append(nil, Newest, number))
+	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: f.wayBack()}, Append(nil, number))
 }
 
 // Back returns the header, but for its kind, of an answer that takes the way by which f came.
@@ -281,6 +281,6 @@ func (f *Frame) wayBack() (back []mesh.Site) {
 }
 
 // Telling returns a frame that takes one message over the LAN.
-func Telling[T any](kind Kind, p Protocol, v T) *Frame {
-	return With(Header{Kind: kind}, Append(nil, p, v))
+func Telling[T any](kind Kind, v T) *Frame {
+	return With(Header{Kind: kind}, Append(nil, v))
 }

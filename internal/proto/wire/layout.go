@@ -30,7 +30,6 @@ import (
 //	wire:"exact"      a duration keeps its nanoseconds, or a string its bytes
 //	wire:"message"    it is a message of its own, so that both it and what holds it can grow
 //	most:"32"         a slice has no more items; it is refused before any is read
-//	since:"3"         only protocol 3 and later have it
 //	format:"3"        earlier formats lack it: see Format
 
 // Limited is a type of which only some values may be read. A message that holds another is malformed.
@@ -43,8 +42,8 @@ type Custom interface {
 }
 
 // Append appends v as a message.
-func Append[T any](b []byte, p Protocol, v T) []byte {
-	return messageOf[T]().append(b, p, unsafe.Pointer(&v))
+func Append[T any](b []byte, v T) []byte {
+	return messageOf[T]().append(b, onWire, unsafe.Pointer(&v))
 }
 
 // Read reads a message. The result does not refer to the reader's bytes.
@@ -63,7 +62,7 @@ func Decode[T any](b []byte) (T, error) {
 // layout writes and reads the values of one type, given their address. Reflection is used
 // only to make one: on every field of every table it would cost several times as much.
 type layout struct {
-	append func(b []byte, p Protocol, at unsafe.Pointer) []byte
+	append func(b []byte, f Format, at unsafe.Pointer) []byte
 	read   func(r *Reader, at unsafe.Pointer)
 }
 
@@ -135,7 +134,7 @@ var scalars = map[form]layout{
 
 func scalar[T any](write func([]byte, T) []byte, read func(*Reader) T) layout {
 	return layout{
-		func(b []byte, _ Protocol, at unsafe.Pointer) []byte { return write(b, *(*T)(at)) },
+		func(b []byte, _ Format, at unsafe.Pointer) []byte { return write(b, *(*T)(at)) },
 		func(r *Reader, at unsafe.Pointer) { *(*T)(at) = read(r) },
 	}
 }
@@ -147,15 +146,15 @@ func number[T uint16 | uint32 | uint64 | int | int64](limit uint64) layout {
 func custom(t reflect.Type) layout {
 	value := func(at unsafe.Pointer) Custom { return reflect.NewAt(t, at).Interface().(Custom) }
 	return layout{
-		func(b []byte, _ Protocol, at unsafe.Pointer) []byte { return value(at).Append(b) },
+		func(b []byte, _ Format, at unsafe.Pointer) []byte { return value(at).Append(b) },
 		func(r *Reader, at unsafe.Pointer) { value(at).Read(r) },
 	}
 }
 
 func enclosed(l layout) layout {
-	return layout{func(b []byte, p Protocol, at unsafe.Pointer) []byte {
-		b, draft := p.Begin(b)
-		return draft.End(l.append(b, p, at))
+	return layout{func(b []byte, f Format, at unsafe.Pointer) []byte {
+		b, draft := begin(b, f)
+		return draft.End(l.append(b, f, at))
 	}, func(r *Reader, at unsafe.Pointer) {
 		outside := r.Enter()
 		l.read(r, at)
@@ -167,15 +166,15 @@ func enclosed(l layout) layout {
 type part struct {
 	layout
 	offset uintptr
-	since  Protocol
+	since  Format
 }
 
 func fields(t reflect.Type) layout {
 	var parts []part
 	for f := range t.Fields() {
-		since, _ := strconv.Atoi(f.Tag.Get("since") + f.Tag.Get("format"))
+		since, _ := strconv.Atoi(f.Tag.Get("format"))
 		if tag := f.Tag.Get("wire"); tag != "-" {
-			parts = append(parts, part{bounded(layoutOf(f.Type, tag), f.Tag.Get("most")), f.Offset, Protocol(since)})
+			parts = append(parts, part{bounded(layoutOf(f.Type, tag), f.Tag.Get("most")), f.Offset, Format(since)})
 		}
 	}
 	return joined(parts)
@@ -197,7 +196,7 @@ func bounded(list layout, tag string) layout {
 
 func array(t reflect.Type, item layout) layout {
 	if n := t.Len(); t.Elem() == reflect.TypeFor[byte]() { // a run's id is in every message of a step
-		return layout{func(b []byte, _ Protocol, at unsafe.Pointer) []byte {
+		return layout{func(b []byte, _ Format, at unsafe.Pointer) []byte {
 			return append(b, unsafe.Slice((*byte)(at), n)...)
 		},
 			func(r *Reader, at unsafe.Pointer) { copy(unsafe.Slice((*byte)(at), n), r.Bytes(n)) }}
@@ -210,16 +209,16 @@ func array(t reflect.Type, item layout) layout {
 }
 
 func joined(parts []part) layout {
-	return layout{func(b []byte, p Protocol, at unsafe.Pointer) []byte {
+	return layout{func(b []byte, f Format, at unsafe.Pointer) []byte {
 		for _, part := range parts {
-			if p >= part.since {
-				b = part.append(b, p, unsafe.Add(at, part.offset))
+			if f >= part.since {
+				b = part.append(b, f, unsafe.Add(at, part.offset))
 			}
 		}
 		return b
 	}, func(r *Reader, at unsafe.Pointer) {
 		for _, part := range parts {
-			if r.protocol >= part.since {
+			if r.format >= part.since {
 				part.read(r, unsafe.Add(at, part.offset))
 			}
 		}
@@ -229,12 +228,12 @@ func joined(parts []part) layout {
 // slice reads no length that the message is too short for, so a false one costs little memory.
 // A slice of items that grow as they are read also needs the tag "most".
 func slice(t reflect.Type, item layout) layout {
-	size, shortest := int(t.Elem().Size()), len(item.append(nil, Oldest, reflect.New(t.Elem()).UnsafePointer()))
-	return layout{func(b []byte, p Protocol, at unsafe.Pointer) []byte {
+	size, shortest := int(t.Elem().Size()), len(item.append(nil, Format2, reflect.New(t.Elem()).UnsafePointer()))
+	return layout{func(b []byte, f Format, at unsafe.Pointer) []byte {
 		list := reflect.NewAt(t, at).Elem()
 		b = AppendNumbers(b, uint64(list.Len()))
 		for i := range list.Len() {
-			b = item.append(b, p, unsafe.Add(list.UnsafePointer(), i*size))
+			b = item.append(b, f, unsafe.Add(list.UnsafePointer(), i*size))
 		}
 		return b
 	}, func(r *Reader, at unsafe.Pointer) {

@@ -10,11 +10,11 @@ import (
 // AppendPlan appends p, which was published age ago. A plan that was decoded
 // is passed on as its author sealed it.
 func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
-	b = appendSealed(b, Newest, age)
+	b = appendSealed(b, age)
 	if p.Sealed != nil {
 		return append(b, p.Sealed...)
 	}
-	return appendSealed(b, Newest, *p)
+	return appendSealed(b, *p)
 }
 
 // DecodePlan decodes a plan and its age. Every path in it is free of loops,

@@ -8,33 +8,15 @@ import (
 	"github.com/braid-net/braid/internal/proto/release"
 )
 
-// Protocol is a version of all that nodes send each other.
-type Protocol uint8
-
-// The protocols that this build speaks. A release keeps the one before its own,
-// so that a cluster can be upgraded, or taken back, one node at a time. None speaks protocol 1,
-// whose jobs agreed on their members without the relays' disks.
-const (
-	Oldest Protocol = 2
-	Newest Protocol = 3
-)
-
-// Agree returns the protocol in force with a node that speaks the given ones, if there is any.
-func Agree(oldest, newest Protocol) (p Protocol, ok bool) {
-	p = min(newest, Newest)
-	return p, p >= max(oldest, Oldest)
-}
+// Protocol is the version of all that nodes send each other. A build speaks only its own: see package secure.
+// Once it has been released, any change that its nodes could misread takes a new one. What is stored has a Format instead.
+const Protocol = 4
 
 // All that one node says to another is a message, or a few in a row, and then perhaps data:
 //
-//	size of the rest (2) | the protocol that it is written in (1) | fields
+//	size of the rest (2) | the protocol (1) | fields
 //
-// A reader skips the fields that follow the last one that it knows. So to add one, raise Newest, and
-// put it after the message's last field, with the tag since:"3" (layout.go). For
-// each item of a list, add a second list there. docs/wire.md has the whole rule.
-//
-// A message for one reader is written in the protocol in force with it. One that
-// is passed on, or written once for many readers, is written in Newest.
+// A reader skips whatever follows the last field that it knows.
 const (
 	sizeBytes = 2
 	// MessageOverhead is what a message takes besides its fields.
@@ -45,8 +27,10 @@ const (
 type Draft struct{ start int }
 
 // Begin starts a message at the end of b.
-func (p Protocol) Begin(b []byte) ([]byte, Draft) {
-	return append(b, 0, 0, byte(p)), Draft{len(b)}
+func Begin(b []byte) ([]byte, Draft) { return begin(b, onWire) }
+
+func begin(b []byte, f Format) ([]byte, Draft) {
+	return append(b, 0, 0, byte(f)), Draft{len(b)}
 }
 
 // End ends the message at the end of b.
@@ -57,8 +41,8 @@ func (d Draft) End(b []byte) []byte {
 
 // Outside is where a Reader was before it entered a message.
 type Outside struct {
-	rest     []byte // what follows the message
-	protocol Protocol
+	rest   []byte // what follows the message
+	format Format
 }
 
 // Enter confines the reader to the fields of the message that comes next.
@@ -68,20 +52,17 @@ func (r *Reader) Enter() Outside {
 	if r.bad {
 		return Outside{}
 	}
-	outside := Outside{r.rest[size:], r.protocol}
+	outside := Outside{r.rest[size:], r.format}
 	r.rest = r.rest[:size]
-	r.protocol = Protocol(r.U8())
-	r.Require(r.protocol >= Oldest || r.stored)
+	r.format = Format(r.U8())
+	r.Require(r.format == onWire || r.stored)
 	return outside
 }
 
-// Leave skips what is left of the message, which a newer build has added.
+// Leave skips what is left of the message.
 func (r *Reader) Leave(o Outside) {
-	r.rest, r.protocol = o.rest, o.protocol
+	r.rest, r.format = o.rest, o.format
 }
-
-// Protocol returns the one that the present message is written in. It may be above Newest.
-func (r *Reader) Protocol() Protocol { return r.protocol }
 
 // Receive takes one message, of no more than limit bytes, from a stream.
 func Receive[T any](from io.Reader, limit int) (v T, err error) {
@@ -101,4 +82,4 @@ func Receive[T any](from io.Reader, limit int) (v T, err error) {
 }
 
 // OwnBuild describes this program, and no node.
-func OwnBuild() mesh.Build { return mesh.Build{Release: release.Name(), Protocol: uint8(Newest)} }
+func OwnBuild() mesh.Build { return mesh.Build{Release: release.Name(), Protocol: Protocol} }

@@ -9,9 +9,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-func TestAReaderSkipsWhatANewerProtocolAdds(t *testing.T) {
-	b, outer := (Newest + 1).Begin(nil)
-	b, inner := Newest.Begin(append(b, 1))
+func TestAReaderSkipsWhatFollowsItsFields(t *testing.T) {
+	b, outer := Begin(nil)
+	b, inner := Begin(append(b, 1))
 	b = append(inner.End(append(b, 2, 0xee)), 3, 0xee, 0xee)
 	r := NewReader(append(outer.End(b), 4))
 
@@ -21,16 +21,15 @@ func TestAReaderSkipsWhatANewerProtocolAdds(t *testing.T) {
 	got[1] = r.U8()
 	r.Leave(between)
 	got[2] = r.U8()
-	protocol := r.Protocol()
 	r.Leave(outside)
 	got[3] = r.U8()
-	if got != [4]uint8{1, 2, 3, 4} || protocol != Newest+1 || r.Err() != nil {
-		t.Errorf("read %v in protocol %d: %v", got, protocol, r.Err())
+	if got != [4]uint8{1, 2, 3, 4} || r.Err() != nil {
+		t.Errorf("read %v: %v", got, r.Err())
 	}
 }
 
 func TestAFieldIsNeverReadFromBeyondItsMessage(t *testing.T) {
-	b, draft := Newest.Begin(nil)
+	b, draft := Begin(nil)
 	r := NewReader(append(draft.End(append(b, 1)), 2, 3, 4))
 	outside := r.Enter()
 	r.U16()
@@ -40,10 +39,11 @@ func TestAFieldIsNeverReadFromBeyondItsMessage(t *testing.T) {
 	}
 }
 
-func TestAgree(t *testing.T) {
-	for theirs, want := range map[[2]Protocol]bool{{Oldest, Newest}: true, {Newest, Newest + 1}: true, {Newest + 1, Newest + 2}: false, {0, Oldest - 1}: false} {
-		if p, ok := Agree(theirs[0], theirs[1]); ok != want || (ok && p != Newest) {
-			t.Errorf("with %v: %d, %v", theirs, p, ok)
+func TestAMessageOfAnotherProtocolIsMalformed(t *testing.T) {
+	b := Append(nil, true)
+	for _, b[sizeBytes] = range []byte{Protocol - 1, Protocol, Protocol + 1} {
+		if _, err := Decode[bool](b); (err == nil) != (b[sizeBytes] == Protocol) {
+			t.Errorf("protocol %d: %v", b[sizeBytes], err)
 		}
 	}
 }
@@ -66,16 +66,16 @@ func TestFrozenFrames(t *testing.T) {
 		"gossip": {With(Header{Kind: KindGossip, Route: route}, AppendTable(nil, table)), func(f *Frame) error { return errorOf(DecodeTable(f.Body(), 1)) }},
 		"echo":   {Echo{true, 6}.Frame(route), func(f *Frame) error { return errorOf(Decode[Echo](f.Body())) }},
 		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
-		"status": {status.Frame(Newest), func(f *Frame) error { return errorOf(Decode[Status](f.Body())) }},
+		"status": {status.Frame(), func(f *Frame) error { return errorOf(Decode[Status](f.Body())) }},
 		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
 		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback(), []uint32{300}})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
 		"bulletin": {With(Header{Kind: KindBulletin}, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1e6, Capacity: 9e5, Batch: 9000, Pulsing: true}, {Probe: mesh.Probe{Slot: 7, Length: time.Millisecond, Rate: 3e6}}}, Clock: time.Hour, Table: table})),
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
 		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
 			func(f *Frame) error { return errorOf(Decode[Checkup](f.Body())) }},
-		"accused": {Telling(KindAccused, Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
+		"accused": {Telling(KindAccused, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
 	} {
-		frozen.Check(t, name, Oldest, Newest, c.frame.B, func(b []byte) error {
+		frozen.Check(t, name, c.frame.B, func(b []byte) error {
 			f := &Frame{B: b}
 			if err := f.Validate(); err != nil {
 				return err
@@ -85,31 +85,31 @@ func TestFrozenFrames(t *testing.T) {
 	}
 }
 
-func TestAFieldTravelsOnlyInTheProtocolsThatHaveIt(t *testing.T) {
+func TestAFieldIsStoredOnlyInTheFormatsThatHaveIt(t *testing.T) {
 	type older struct{ a uint16 }
 	type newer struct {
 		a uint16
-		b []string `since:"3"`
+		b []string `format:"3"`
 	}
 	sent := newer{300, []string{"new"}}
-	for p, want := range map[Protocol]newer{2: {a: 300}, 3: sent} {
-		b := Append(nil, p, sent)
-		if got, err := Decode[newer](b); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("protocol %d gave %+v, %v", p, got, err)
+	for p, want := range map[Format]newer{2: {a: 300}, 3: sent} {
+		b := AppendStored(nil, p, sent)
+		if got, err := DecodeStored[newer](b); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("format %d gave %+v, %v", p, got, err)
 		}
-		if got, err := Decode[older](b); err != nil || got.a != sent.a {
-			t.Errorf("protocol %d gave an older reader %+v, %v", p, got, err)
+		if got, err := DecodeStored[older](b); err != nil || got.a != sent.a {
+			t.Errorf("format %d gave an older reader %+v, %v", p, got, err)
 		}
 	}
 }
 
 func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 	for name, err := range map[string]error{
-		"a number too wide":      errorOf(Decode[uint16](Append(nil, Newest, 1<<16))),
-		"a negative int":         errorOf(Decode[int](Append(nil, Newest, -1))),
-		"a false length":         errorOf(Decode[[]mesh.Link](Append(nil, Newest, 1<<40))),
-		"a site, deep in a list": errorOf(Decode[[]mesh.Path](Append(nil, Newest, []mesh.Path{{Via: []mesh.Site{mesh.MaxSites}}}))),
-		"too many lags":          errorOf(Decode[mesh.Work](Append(nil, Newest, mesh.Work{Lags: make([]mesh.Lag, mesh.MaxLags+1)}))),
+		"a number too wide":      errorOf(Decode[uint16](Append(nil, 1<<16))),
+		"a negative int":         errorOf(Decode[int](Append(nil, -1))),
+		"a false length":         errorOf(Decode[[]mesh.Link](Append(nil, 1<<40))),
+		"a site, deep in a list": errorOf(Decode[[]mesh.Path](Append(nil, []mesh.Path{{Via: []mesh.Site{mesh.MaxSites}}}))),
+		"too many lags":          errorOf(Decode[mesh.Work](Append(nil, mesh.Work{Lags: make([]mesh.Lag, mesh.MaxLags+1)}))),
 	} {
 		if err == nil {
 			t.Errorf("%s decodes", name)

@@ -21,7 +21,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Sealed[T any](h Header, v T) *Frame { return With(h, Block(v)) }
 
 // Block returns v as one.
-func Block[T any](v T) []byte { return appendSealed(nil, Newest, v) }
+func Block[T any](v T) []byte { return appendSealed(nil, v) }
 
 // Unseal decodes the body of such a frame. The result does not refer to the frame.
 func Unseal[T any](f *Frame) (T, error) {
@@ -37,9 +37,9 @@ func UnsealFirst[T any](f *Frame) (T, Reader) {
 }
 
 // appendSealed appends v as a block.
-func appendSealed[T any](b []byte, p Protocol, v T) []byte {
+func appendSealed[T any](b []byte, v T) []byte {
 	start := len(b)
-	b = Append(b, p, v)
+	b = Append(b, v)
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 

@@ -31,8 +31,8 @@ type LaneStatus struct {
 func (s *Status) Valid() bool { return len(*s) <= mesh.MaxSites }
 
 // Frame encodes the status, and allocates nothing.
-func (s *Status) Frame(p Protocol) *Frame {
+func (s *Status) Frame() *Frame {
 	f := New(Header{Kind: KindStatus}, smallBuffer-fixedHeader)
-	f.B = messageOf[Status]().append(f.B, p, unsafe.Pointer(s))
+	f.B = messageOf[Status]().append(f.B, onWire, unsafe.Pointer(s))
 	return f
 }

@@ -15,11 +15,14 @@ const (
 	Format2 Format = 2
 	// Format3 has all that relays write now, and the views that warrants are for.
 	Format3 Format = 3
+
+	// onWire has every field.
+	onWire Format = Protocol
 )
 
 // AppendStored appends v as a message in a format.
 func AppendStored[T any](b []byte, f Format, v T) []byte {
-	return messageOf[T]().append(b, Protocol(f), unsafe.Pointer(&v))
+	return messageOf[T]().append(b, f, unsafe.Pointer(&v))
 }
 
 // DecodeStored reads the message that b starts with, in whichever format it is.

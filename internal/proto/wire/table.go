@@ -13,7 +13,7 @@ type Bulletin struct {
 	Clock time.Duration `wire:"exact"` // the lead's, as the time since 1970: slots are counted by it
 	Table mesh.Table    `wire:"-"`     // it follows, in blocks of its own
 
-	Serial Serial `since:"3"`
+	Serial Serial
 }
 
 // Serial orders the bulletins that a relay writes in one life.
@@ -21,7 +21,7 @@ type Serial struct{ Life, Number uint64 }
 
 // AppendBulletin appends v.
 func AppendBulletin(b []byte, v Bulletin) []byte {
-	return AppendTable(appendSealed(b, Newest, v), v.Table)
+	return AppendTable(appendSealed(b, v), v.Table)
 }
 
 // TableOfBulletin returns the part of an encoded bulletin that is its table, unchecked.
@@ -47,7 +47,7 @@ type tableHead struct {
 
 // AppendTable appends t.
 func AppendTable(b []byte, t mesh.Table) []byte {
-	b = appendSealed(b, Newest, tableHead{Width: len(t)})
+	b = appendSealed(b, tableHead{Width: len(t)})
 	for _, row := range t {
 		b = AppendRow(b, row)
 	}
@@ -66,7 +66,7 @@ func SplitTable(table []byte) (rows [][]byte) {
 
 // AppendExcerpt appends a table that has only some of those rows.
 func AppendExcerpt(b []byte, rows [][]byte, of mesh.SiteSet) []byte {
-	b = appendSealed(b, Newest, tableHead{len(rows), mesh.Below(len(rows)) &^ of})
+	b = appendSealed(b, tableHead{len(rows), mesh.Below(len(rows)) &^ of})
 	for site, row := range rows {
 		if of.Has(mesh.Site(site)) {
 			b = append(b, row...)
@@ -120,21 +120,21 @@ func readTable(r *Reader, sites int) (mesh.Table, mesh.SiteSet) {
 // AppendRow appends row, which has a link and a backlog for every site. A row
 // that was decoded is passed on as its author sealed it, with only its age changed.
 func AppendRow(b []byte, row mesh.Row) []byte {
-	b = appendSealed(b, Newest, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond))
+	b = appendSealed(b, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond))
 	if row.Sealed != nil {
 		return append(b, row.Sealed...)
 	}
-	return appendFitting(b, Newest, &row, &row.Work, &row.Ended)
+	return appendFitting(b, &row, &row.Work, &row.Ended)
 }
 
 // appendFitting appends a block of v, which holds the work w and the list ended. It leaves out as many
 // jobs' statuses, then builds, then diagnoses, and then of the last endings, as it takes for a bulletin of such blocks to fit a frame.
-func appendFitting[T any](b []byte, p Protocol, v *T, w *mesh.Work, ended *[]mesh.Ended) []byte {
+func appendFitting[T any](b []byte, v *T, w *mesh.Work, ended *[]mesh.Ended) []byte {
 	const headers, ageAndPace = 128, 52
 	w.Jobs, w.Diagnoses = w.Jobs[:min(len(w.Jobs), mesh.MaxJobs)], w.Diagnoses[:min(len(w.Diagnoses), mesh.MaxDiagnoses)]
 	w.Statuses = mesh.Brief(w.Statuses)
 	for {
-		longer := appendSealed(b, p, *v)
+		longer := appendSealed(b, *v)
 		switch {
 		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Statuses)+len(w.Builds)+len(w.Diagnoses)+len(*ended) == 0:
 			return longer
@@ -158,8 +158,8 @@ func readRow(r *Reader) mesh.Row {
 }
 
 // AppendWork appends w, which has a backlog for every site.
-func AppendWork(b []byte, p Protocol, w mesh.Work) []byte {
-	return appendFitting(b, p, &w, &w, new([]mesh.Ended))
+func AppendWork(b []byte, w mesh.Work) []byte {
+	return appendFitting(b, &w, &w, new([]mesh.Ended))
 }
 
 // DecodeWork decodes an endpoint's report, padded to at least the given number of sites.
@@ -175,11 +175,11 @@ type Report struct {
 	Row   mesh.Row        `wire:"-"` // of its own lanes, and the work of the clients whose home it is
 	Lanes []mesh.Feedback // by far site
 	// EndedAgo has the age in seconds of each of the row's endings.
-	EndedAgo []uint32 `since:"3" most:"256"`
+	EndedAgo []uint32 `most:"256"`
 }
 
 // AppendReport appends r.
-func AppendReport(b []byte, r Report) []byte { return appendSealed(AppendRow(b, r.Row), Newest, r) }
+func AppendReport(b []byte, r Report) []byte { return appendSealed(AppendRow(b, r.Row), r) }
 
 // DecodeReport decodes a report, padded to at least the given number of sites.
 func DecodeReport(body []byte, sites int) (Report, error) {

@@ -96,7 +96,7 @@ func appending[T any](to func([]byte, T) []byte) func(T) []byte {
 	return func(v T) []byte { return to(nil, v) }
 }
 
-func encodeWork(w mesh.Work) []byte { return AppendWork(nil, Newest, w) }
+func encodeWork(w mesh.Work) []byte { return AppendWork(nil, w) }
 
 func sampleTable() mesh.Table { return mesh.Table{sampleRow(), mesh.NewRow(testSites), sampleRow()} }
 
@@ -120,7 +120,7 @@ func FuzzCheckup(f *testing.F) {
 
 func FuzzStatus(f *testing.F) {
 	sample := Status{{}, {Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Released: [Classes]uint32{Collective: 4, Bulk: 5}}, {}}
-	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame(Newest).Body() },
+	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame().Body() },
 		func(body []byte, sites int) (Status, error) {
 			return Decode[Status](body)
 		})
@@ -279,7 +279,7 @@ func TestJobsStatusesGiveWayToDiagnoses(t *testing.T) {
 		for id := range uint32(2 * mesh.MaxJobStatuses) {
 			w.AddStatus(mesh.JobStatus{ID: id, Name: strings.Repeat("é", 60), Steps: []mesh.StepStatus{{Number: 1}, {Number: 2}}})
 		}
-		got, err := DecodeWork(AppendWork(nil, Newest, w), sites)
+		got, err := DecodeWork(AppendWork(nil, w), sites)
 		if err != nil || len(got.Diagnoses) != 1 || len(got.Statuses) == 0 || (len(got.Statuses) == mesh.MaxJobStatuses) != fits {
 			t.Fatalf("among %d sites, %d jobs and %d diagnoses were read: %v", sites, len(got.Statuses), len(got.Diagnoses), err)
 		}
@@ -320,7 +320,7 @@ func TestNoFlippedBitGivesAWrongBulletinPlanOrReport(t *testing.T) {
 	wantNoFlipDecodes(t, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}), DecodeBulletin)
 	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
 	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), decodeRow)
-	wantNoFlipDecodes(t, AppendWork(nil, Newest, sampleRow().Work), DecodeWork)
+	wantNoFlipDecodes(t, AppendWork(nil, sampleRow().Work), DecodeWork)
 }
 
 func wantNoFlipDecodes[T any](t *testing.T, whole []byte, decode func(body []byte, sites int) (T, error)) {

@@ -16,8 +16,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print this binary's release and protocol; braid status shows every node's",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "braid %s protocol %d (speaks %d to %d) %s %s/%s\n",
-				release.Name(), wire.Newest, wire.Oldest, wire.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "braid %s protocol %d %s %s/%s\n",
+				release.Name(), wire.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

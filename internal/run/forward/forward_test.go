@@ -38,8 +38,8 @@ func FuzzText(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again := wire.Append(nil, wire.Oldest, text)
-		// A newer protocol's message may go on after the text.
+		again := wire.Append(nil, text)
+		// A message may go on after its fields.
 		consumed, size := data[:len(data)-r.Len()], int(data[0])<<8|int(data[1])
 		if len(consumed) != 2+size || !bytes.HasPrefix(consumed[3:], again[3:]) {
 			t.Errorf("read %q from %q", text.text, consumed)

@@ -9,7 +9,6 @@ import (
 
 // Before any data, each side sends a message of package wire with a text and its contact. The near
 // side's text is the destination. The far side's is its reason to refuse, or empty once it has connected.
-// maxMessage leaves room for what later protocols add.
 const maxMessage = 1 << 10
 
 func ask(stream io.ReadWriter, request message) (contact, error) {
@@ -24,12 +23,12 @@ func ask(stream io.ReadWriter, request message) (contact, error) {
 }
 
 type message struct {
-	text    string  `wire:"exact"`
-	contact contact `since:"3"`
+	text    string `wire:"exact"`
+	contact contact
 }
 
 func writeMessage(w io.Writer, m message) error {
-	_, err := w.Write(wire.Append(nil, wire.Newest, m))
+	_, err := w.Write(wire.Append(nil, m))
 	return err
 }
 

@@ -76,7 +76,7 @@ func (q *inquiries) answer(ctx context.Context, stream *braid.Conn) {
 			program.(*socket).askedAfter.Store(true)
 			answer = program.(*socket).standing()
 		}
-		_, _ = stream.Write(wire.Append(nil, wire.Newest, answer)) // the next read fails too
+		_, _ = stream.Write(wire.Append(nil, answer)) // the next read fails too
 	}
 }
 
@@ -105,7 +105,7 @@ func (q *inquiries) ask(ctx context.Context, addr braid.Addr, id uint64) (standi
 	defer stream.Abort()
 	defer context.AfterFunc(ctx, stream.Abort)()
 	for last := stillOpen; ; last = mayHaveEnded {
-		if _, err := stream.Write(wire.Append(nil, wire.Newest, id)); err != nil {
+		if _, err := stream.Write(wire.Append(nil, id)); err != nil {
 			return last, err
 		}
 		answer, err := wire.Receive[standing](stream, maxMessage)

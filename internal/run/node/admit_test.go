@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -120,26 +121,28 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 }
 
 func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
-	t.Run("newer", func(t *testing.T) { meetVersion(t, byte(wire.Newest)+1, "upgrade the older") })
-	t.Run("first", func(t *testing.T) { meetVersion(t, 1, "upgrade every node") })
+	for name, versions := range map[string][2]byte{"protocol 1": {1, 1}, "protocols 2 to 3": {2, 3}, fmt.Sprint("protocol ", wire.Protocol+1): {wire.Protocol + 1, wire.Protocol + 1}} {
+		t.Run(name, func(t *testing.T) { meetVersion(t, versions[0], versions[1], name) })
+	}
 }
 
-func meetVersion(t *testing.T, other byte, advice string) {
+func meetVersion(t *testing.T, least, most byte, name string) {
+	want := fmt.Sprintf("relay-b-0 speaks wire %s and this node protocol %d: stop the jobs at a checkpoint, upgrade every node", name, wire.Protocol)
 	load, log := issue(t), make(logLines, 1)
 	far := load("relay-b-0")
 
 	conn, err := tls.Dial("tcp", runGateway(t, load("relay-a-0"), log), far.Credentials.Client(gateway))
 	if err == nil {
 		defer conn.Close()
-		_, err = conn.Write([]byte{other, other, byte(secure.Pair)})
+		_, err = conn.Write([]byte{least, most, byte(secure.Pair)})
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{byte(wire.Oldest), byte(wire.Newest)}) {
+	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{wire.Protocol, wire.Protocol}) {
 		t.Errorf("the relay answered %v", answer)
 	}
-	if line := <-log; !strings.Contains(line, "relay-b-0 speaks wire protocol") || !strings.Contains(line, advice) {
+	if line := <-log; !strings.Contains(line, want) {
 		t.Errorf("the relay logged %s", line)
 	}
 
@@ -151,12 +154,12 @@ func meetVersion(t *testing.T, other byte, advice string) {
 	go func() {
 		if conn, err := tls.NewListener(listener, far.Credentials.Server()).Accept(); err == nil {
 			defer conn.Close()
-			_, _ = conn.Write([]byte{other, other})
+			_, _ = conn.Write([]byte{least, most})
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}()
 	_, err = dial(t, load("relay-a-0"), listener.Addr().String(), far.Identity, secure.Pair)
-	if _, ok := errors.AsType[*secure.VersionError](err); !ok || !strings.Contains(err.Error(), advice) {
+	if _, ok := errors.AsType[*secure.VersionError](err); !ok || !strings.Contains(err.Error(), want) {
 		t.Errorf("dialling such a relay gave %v", err)
 	}
 }

@@ -31,7 +31,6 @@ type greeting struct {
 	alone  bool
 }
 
-// maxGreeting leaves room for what later protocols add.
 const maxGreeting = 1 << 10
 
 // Valid implements wire.Limited.
@@ -124,7 +123,7 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 		var alone bool
 		r.driver.Do(func(now time.Time) { alone = r.core.Alone(now) })
 		if greeter.Update(alone) {
-			if _, err := conn.Write(wire.Append(nil, conn.Protocol, greeting{laneID, alone})); err != nil {
+			if _, err := conn.Write(wire.Append(nil, greeting{laneID, alone})); err != nil {
 				conn.Close()
 			}
 		}
@@ -205,7 +204,7 @@ func (c *call) mostStripes() int {
 }
 
 func (c *call) newStripe(stripe int, source lane.Source) *udp.Lane {
-	l := udp.NewLane(c.conn.PathMTU(), c.laneID+uint32(stripe), c.conn.Protocol, stripeKeys(c.conn)[stripe], source)
+	l := udp.NewLane(c.conn.PathMTU(), c.laneID+uint32(stripe), stripeKeys(c.conn)[stripe], source)
 	if c.with.DialsOut() {
 		c.askForKnocks(l)
 	} else {

@@ -9,6 +9,6 @@ import (
 )
 
 func TestFrozenGreeting(t *testing.T) {
-	frozen.Check(t, "greeting", wire.Oldest, wire.Newest, wire.Append(nil, wire.Newest, greeting{7, true}),
+	frozen.Check(t, "greeting", wire.Append(nil, greeting{7, true}),
 		func(b []byte) error { _, err := readGreeting(bytes.NewReader(b)); return err })
 }

@@ -134,7 +134,7 @@ func TestALaneIsNeverSplitBetweenTwoProcesses(t *testing.T) {
 	e := newEstate(t)
 	relay := e.run("relay-a-0")
 	pair := e.connect(e.load("relay-c-0"), relay, secure.Offer)
-	_, err := pair.Write(wire.Append(nil, pair.Protocol, greeting{laneID: 1}))
+	_, err := pair.Write(wire.Append(nil, greeting{laneID: 1}))
 	e.must(err)
 	_, err = pair.ReadByte()
 	e.must(err)

@@ -158,9 +158,9 @@ func probeOften(conn *secure.Conn) {
 
 // askForKnocks has the far relay open the way for a UDP lane, for as long as the call lasts.
 func (c *call) askForKnocks(l *udp.Lane) {
-	id, remove := c.relay.packets.AwaitKnocks(l, addrOf(c.conn.Socket().LocalAddr()).Addr(), c.conn.Protocol, keys(c.conn, knockLabel))
+	id, remove := c.relay.packets.AwaitKnocks(l, addrOf(c.conn.Socket().LocalAddr()).Addr(), keys(c.conn, knockLabel))
 	context.AfterFunc(c.ctx, remove)
-	_, _ = c.conn.Write(wire.Append(nil, c.conn.Protocol, greeting{laneID: id})) // if this fails, the call ends
+	_, _ = c.conn.Write(wire.Append(nil, greeting{laneID: id})) // if this fails, the call ends
 }
 
 // knockIfAsked is the other end of that. It returns when the caller has gone.
@@ -172,7 +172,7 @@ func (r *Relay) knockIfAsked(conn *secure.Conn, laneID uint32) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	r.wg.Go(func() {
-		r.packets.Knock(ctx, laneID, conn.Source, addrOf(conn.Socket().RemoteAddr()), asked.laneID, conn.Protocol, keys(conn, knockLabel))
+		r.packets.Knock(ctx, laneID, conn.Source, addrOf(conn.Socket().RemoteAddr()), asked.laneID, keys(conn, knockLabel))
 	})
 	_, err = conn.ReadByte()
 	return err

@@ -278,7 +278,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 		return tcp.Serve(conn, deliver)
 	}
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
-	id, remove := r.packets.Add(conn.Protocol, deliver, stripeKeys(conn)...)
+	id, remove := r.packets.Add(deliver, stripeKeys(conn)...)
 	defer remove()
 	defer r.followDefects(from, id)()
 	return r.answerCall(conn, id)

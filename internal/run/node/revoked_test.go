@@ -263,7 +263,7 @@ func TestARevokedRelaysConnectionsLeaveALaneThatGoesOn(t *testing.T) {
 	replacement := e.load("relay-c-0")
 	thief.Process = replacement.Process // which any handshake would tell it
 	pair := taken(replacement, secure.Pair)
-	_, err = pair.Write(wire.Append(nil, pair.Protocol, greeting{laneID: 1}))
+	_, err = pair.Write(wire.Append(nil, greeting{laneID: 1}))
 	e.must(err)
 	var stolen []*secure.Conn
 	for range 9 { // all of a TCP lane's

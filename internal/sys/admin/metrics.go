@@ -73,8 +73,8 @@ func (m *Metrics) text() []byte {
 
 // process adds what every role has.
 func (m *Metrics) process(node *config.Node, health Health) {
-	m.Gauge("node_info", "The node's role, its release, and the newest wire protocol that it speaks.", 1,
-		"role", string(node.Role), "protocol", strconv.Itoa(int(wire.Newest)), "release", release.Name())
+	m.Gauge("node_info", "The node's role, its release, and the wire protocol that it speaks.", 1,
+		"role", string(node.Role), "protocol", strconv.Itoa(wire.Protocol), "release", release.Name())
 	m.Flag("ready", "Whether /readyz succeeds.", health.Unready == "")
 	for _, p := range health.Problems {
 		m.Gauge("diagnosis", "A problem that stands now; see docs/runbook.md.", 1, "code", string(p.Code), "subject", p.Subject, "severity", string(p.Severity))

@@ -69,7 +69,7 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 			last := []byte{0} // the goodbye
 			if h.wills != nil {
 				for some := range slices.Chunk(h.wills(), mesh.MaxWills) {
-					last = wire.Append(last, conn.Protocol, testament{some})
+					last = wire.Append(last, testament{some})
 				}
 			}
 			_, _ = conn.Write(last)

@@ -54,9 +54,6 @@ func NewPort(conn *secure.Conn) *Port {
 	return &Port{conn: conn, wake: drive.NewSignal()}
 }
 
-// Protocol implements access.Port.
-func (p *Port) Protocol() wire.Protocol { return p.conn.Protocol }
-
 // Send implements access.Port.
 func (p *Port) Send(f *wire.Frame) bool {
 	p.mu.Lock()

@@ -72,7 +72,7 @@ func TestPortEndsWhenItsPeerVanishes(t *testing.T) {
 		check(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
 	})
 
-	frame := (&wire.Status{{}, {}}).Frame(wire.Newest)
+	frame := (&wire.Status{{}, {}}).Frame()
 	port.Send(frame.Clone())
 	if err := port.Run((*wire.Frame).Release); !errors.Is(err, unix.ETIMEDOUT) {
 		t.Errorf("the port ended with %v, want a timeout", err)

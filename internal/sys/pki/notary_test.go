@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -111,20 +110,14 @@ func BenchmarkCheck(b *testing.B) {
 	host, desk := panel.NewClient(asHost(c.node(b, tokyoHost)), 1), deskOf(c.node(b, tokyoRelay), new(panel.Memory))
 	must(serve(desk, host.Frame(about(panel.Claim), inTokyo)))
 	must(0, converse(host, desk, panel.Check))
-	for _, signed := range []bool{false, true} {
-		ask, open := panel.Question.Frame, wire.Unseal[panel.Answer]
-		if signed {
-			ask, open = host.Frame, host.Open
-		}
-		question := ask(about(panel.Check), inTokyo)
-		answer := must(serve(desk, question))
-		for i, part := range []func(){func() { ask(about(panel.Check), inTokyo).Release() }, func() { must(serve(desk, question)).Release() }, func() { must(open(answer)) }} {
-			b.Run(fmt.Sprintf("signed=%v/%s", signed, [...]string{"ask", "answer", "take"}[i]), func(b *testing.B) {
-				for b.Loop() {
-					part()
-				}
-				b.ReportMetric(float64([...]int{question.Size(), answer.Size(), answer.Size()}[i]), "bytes")
-			})
-		}
+	ask := func() *wire.Frame { return host.Frame(about(panel.Check), inTokyo) }
+	question := ask()
+	answer := must(serve(desk, question))
+	for i, part := range []func(){func() { ask().Release() }, func() { must(serve(desk, question)).Release() }, func() { must(host.Open(answer)) }} {
+		b.Run([...]string{"ask", "answer", "take"}[i], func(b *testing.B) {
+			for b.Loop() {
+				part()
+			}
+		})
 	}
 }

@@ -56,8 +56,8 @@ func helloOf(node *config.Node) hello {
 // append pads the hello to a whole segment of the connection. So a handshake
 // proves that large packets cross both ways, before anything depends on them.
 func (h hello) append(b []byte, segment int) []byte {
-	b = wire.Append(b, wire.Newest, h)
-	return wire.Append(b, wire.Newest, make([]byte, max(min(segment, maxHello)-len(b), 0)))
+	b = wire.Append(b, h)
+	return wire.Append(b, make([]byte, max(min(segment, maxHello)-len(b), 0)))
 }
 
 func readHello(from io.Reader) (hello, error) {
@@ -82,7 +82,7 @@ func (h hello) contradiction(peer pki.Identity, theirs hello) error {
 // greet is the client's half of the exchange.
 func (c *Conn) greet(node *config.Node) error {
 	ours := helloOf(node)
-	if _, err := c.tls.Write(ours.append([]byte{byte(wire.Oldest), byte(wire.Newest), byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
+	if _, err := c.tls.Write(ours.append([]byte{wire.Protocol, wire.Protocol, byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
 		return err
 	}
 	var versions [2]byte
@@ -128,7 +128,7 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 		return err
 	}
 	c.Purpose = Purpose(start[2])
-	versions := []byte{byte(wire.Oldest), byte(wire.Newest)}
+	versions := []byte{wire.Protocol, wire.Protocol}
 	if mismatch := c.agree(start[0], start[1]); mismatch != nil {
 		_, _ = c.tls.Write(versions) // the mismatch is the better error
 		return mismatch

@@ -24,7 +24,7 @@ func Remedy(err error) string {
 	case file:
 		return "give both nodes the cluster.yaml that braid init last wrote, and restart one whose site ids were wrong"
 	case version:
-		return "upgrade the older node"
+		return "give every node the same release"
 	case limit.Behind(err) != "":
 		return "this process has met " + limit.Behind(err) + "; raise that"
 	case name != nil && name.IsNotFound:

@@ -1,9 +1,9 @@
 // Package secure opens the mutually authenticated TLS connections that every
-// exchange between nodes begins with, and agrees on the protocol's version.
+// exchange between nodes begins with, and refuses a node of another protocol.
 //
-// After the TLS handshake the client sends the lowest and highest versions that
+// After the TLS handshake the client sends the lowest and highest protocols that
 // it speaks, and its purpose, a byte each. The server answers with its own
-// lowest and highest. They then speak the highest that they share. Each also
+// lowest and highest. Every release begins so, though this one speaks only one. Each also
 // says how its cluster file numbers the sites (hello.go), and they hand each
 // other any revocations (revoked.go). Frames are then sealed in records of our own (frames.go).
 //
@@ -65,19 +65,18 @@ type VersionError struct {
 }
 
 func (e *VersionError) Error() string {
-	advice := "upgrade the older, one release at a time"
-	if e.Most == 1 {
-		advice = "stop the jobs at a checkpoint, and upgrade every node, with the same files and keys"
+	theirs := fmt.Sprint("protocol ", e.Most)
+	if e.Least != e.Most {
+		theirs = fmt.Sprintf("protocols %d to %d", e.Least, e.Most)
 	}
-	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: %s", e.Peer, e.Least, e.Most, wire.Oldest, wire.Newest, advice)
+	const steps = "stop the jobs at a checkpoint, upgrade every node with the same files and keys, and launch them again"
+	return fmt.Sprintf("%v speaks wire %s and this node protocol %d: %s", e.Peer, theirs, wire.Protocol, steps)
 }
 
 // Conn is an open connection. One goroutine may read it while another writes.
 type Conn struct {
 	Peer    pki.Identity
 	Purpose Purpose
-	// Protocol is the newest that both ends speak.
-	Protocol wire.Protocol
 	// Narrowed is the limit on segments, if the first choice of one hung.
 	Narrowed int
 	// PeerAsking says that the peer has just started, and may not know of every revocation yet.
@@ -142,11 +141,9 @@ func (c *Conn) reset() {
 }
 
 func (c *Conn) agree(least, most uint8) error {
-	p, ok := wire.Agree(wire.Protocol(least), wire.Protocol(most))
-	if !ok {
+	if least > wire.Protocol || most < wire.Protocol {
 		return &VersionError{c.Peer, least, most}
 	}
-	c.Protocol = p
 	return nil
 }
 

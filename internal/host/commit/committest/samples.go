@@ -24,7 +24,5 @@ func ForgedWills(heir uint64, l commit.Ledger) []mesh.Will {
 func SampleView(v panel.View) (commit.ViewNews, *panel.View) {
 	voters := []panel.Voter{{Site: 1, Relay: 2, Copy: 3, Life: 4}}
 	v.Number, v.Panels = 2, []panel.Panel{{Move: 1, Voters: voters}, {Move: 3, Voters: voters}}
-	return commit.ViewNews{Run: panel.RunID{1}, Stamp: v.Stamp(), Sealed: true, Sealing: true, Fenced: false, Required: 3, Voters: voters, Secret: commit.Secret{}, Revision: 0}, &v
+	return commit.ViewNews{Run: panel.RunID{1}, Stamp: v.Stamp(), Sealed: true, Sealing: true, Required: 3, Voters: voters, Secret: commit.Secret{4}, Revision: 5}, &v
 }
-
-func Newest(mesh.Host) wire.Protocol { return wire.Newest }

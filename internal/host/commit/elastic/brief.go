@@ -18,7 +18,7 @@ const leastCut = 256
 
 // lists returns the encoding of the record's lists.
 func (r *record) lists() []byte {
-	encoded := wire.NewReader(wire.Append(nil, wire.Newest, r.roster))
+	encoded := wire.NewReader(wire.Append(nil, r.roster))
 	encoded.Enter() // inside a record they are no message of their own
 	return encoded.Rest()
 }

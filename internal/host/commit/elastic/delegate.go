@@ -392,7 +392,7 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}
-	d.site.failure, d.site.ViewNews, d.site.postscript = e.failure, e.views.ViewNews, e.cfg.PostscriptTo(&e.views.ViewNews)
+	d.site.failure, d.site.ViewNews = e.failure, e.cfg.Told(e.views.ViewNews)
 	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.Sealing || d.site.stepState.Pending() || d.site.acceptor.Promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {

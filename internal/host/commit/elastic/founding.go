@@ -120,7 +120,7 @@ func (d *delegate) found() bool {
 		d.seekOwnJob(first.exists())
 		return false
 	}
-	run, whole, done := d.founding.Advance(e.post.now, e.cfg.Marked(first.draft()), words)
+	run, whole, done := d.founding.Advance(e.post.now, first.draft(), words)
 	d.site.word, d.awaited = d.founding.Word(), e.cfg.FaultOf(d.founding.Wait())
 	d.lastAwaited = d.awaited.Or(d.lastAwaited)
 	if d.founding.Replaced() {
@@ -134,12 +134,12 @@ func (d *delegate) found() bool {
 	return true
 }
 
-// SecretOf returns the one that a founder tells.
+// secretOf returns the one that a founder tells.
 func (d *delegate) secretOf(founder mesh.Host) commit.Secret {
 	if e := d.host; founder != e.cfg.Self {
 		return e.newsFrom(founder).Secret
 	}
-	return d.site.postscript.Secret
+	return d.site.Secret
 }
 
 // seekOwnJob gives up the job that this host has come back for, once the relays have no open run of it, or its hosts are all ready to found the next.

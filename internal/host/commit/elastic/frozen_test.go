@@ -10,7 +10,7 @@ import (
 )
 
 func TestFrozenNotices(t *testing.T) {
-	frozen.Check(t, "notice", wire.Oldest, wire.Newest, sampleNotice().encode(), func(b []byte) error { _, err := decodeNotice(b); return err })
+	frozen.Check(t, "notice", sampleNotice().encode(), func(b []byte) error { _, err := decodeNotice(b); return err })
 }
 
 // Relays keep a view's state across an upgrade. The code of commits ba4460d8 and bfd7c2bb gave these bytes.

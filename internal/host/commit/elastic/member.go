@@ -414,7 +414,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		err = commit.ErrMalformed
 	}
 	if err != nil {
-		g, ok := e.cfg.Glimpse(from, b)
+		g, ok := e.cfg.Glimpse(b)
 		if !ok {
 			return fmt.Errorf("from host %v: %w", from, err)
 		}
@@ -430,7 +430,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	ownSpare := n.contests && slices.Contains(n.replaces, e.cfg.Self.ID)
 	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.cfg.related(&e.record, from, n) {
-		if answer := Disown(b, e.cfg.ProtocolWith(from)); answer != nil { // it may still call a host that was once its spare
+		if answer := Disown(b); answer != nil { // it may still call a host that was once its spare
 			e.cfg.Send(from, answer)
 		}
 		if e.cfg.Given(from) {
@@ -528,9 +528,6 @@ func (e *Member) hear(n *notice, fromDelegate bool) {
 	}
 	e.follow(n)
 	e.groups = max(e.groups, n.groups)
-	if !n.vacant {
-		e.views.HearSecret(&e.cfg.Config, &n.ViewNews)
-	}
 	if n.failure == commit.Lost && n.record.round == e.record.round && !e.knowsBetter(fromDelegate) {
 		e.failure = cmp.Or(e.failure, commit.Lost)
 	}
@@ -651,8 +648,7 @@ func (e *Member) exclude(was commit.Ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Member) news() news {
-	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.views.ViewNews, whole: &e.views.Present, inReserve: e.ownReserve(),
-		postscript: e.cfg.PostscriptTo(&e.views.ViewNews)}
+	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, inReserve: e.ownReserve()}
 }
 
 // ownWord is news for a host that is no contact. Since a plain host's delegate may be away, it adds whether it has a seat and

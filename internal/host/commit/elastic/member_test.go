@@ -10,7 +10,6 @@ import (
 	"github.com/braid-net/braid/internal/host/commit/committest"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // club runs an elastic job's hosts with no data, and no delay but a tick. The simulator has the rest of the stack.
@@ -69,7 +68,7 @@ func (c *club) start(site mesh.Site) {
 		}
 		cfg := Config{MinSites: 1, Weight: 1,
 			Config: commit.Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives),
-				Secret: committest.SecretOf(from, c.lives), Protocol: committest.Newest}}
+				Secret: committest.SecretOf(from, c.lives)}}
 		if c.tune != nil {
 			c.tune(&cfg)
 		}
@@ -183,7 +182,7 @@ func TestASeatThatIsKnownToHaveEndedIsNotGivenAgain(t *testing.T) {
 	for site := range mesh.Site(2) { // its endpoint has restarted, and has no such job
 		e := c.at(site, 0)
 		question := notice{address{kind: commit.KindNotice, incarnation: 1, asks: true, token: e.post.token()}, news{}}
-		_ = e.Receive(c.now, c.roster[2][0], Disown(question.encode(), wire.Newest))
+		_ = e.Receive(c.now, c.roster[2][0], Disown(question.encode()))
 	}
 	c.run(time.Second)
 	c.wantMembers(pair)

@@ -79,20 +79,19 @@ type news struct {
 	acceptor commit.Acceptor[ruling]
 	hasVoted bool // in this round, even if a host has restarted since
 
-	inReserve hostList `since:"3"` // to a delegate: see reserve.go
+	inReserve hostList // to a delegate: see reserve.go
 
-	postscript commit.Postscript `since:"3"`
-	groups     uint64            `since:"3"` // as in Member
+	groups uint64 // as in Member
 
-	orphaned  bool `since:"3"` // from a delegate: see revival.go
-	abdicated bool `since:"3"` // likewise
+	orphaned  bool // from a delegate: see revival.go
+	abdicated bool // likewise
 }
 
 // decodeNotice parses a notice. The result does not refer to b.
 func decodeNotice(b []byte) (*notice, error) {
 	r := wire.NewReader(b)
 	n := &notice{wire.Read[address](&r), wire.Read[news](&r)}
-	n.whole, n.Secret, n.Revision = commit.ReadView(&r, n.Stamp), n.postscript.Secret, n.postscript.Revision
+	n.whole = commit.ReadView(&r, n.Stamp)
 	inRange := max(n.sequence, n.standing.wants, n.standing.holds, n.replayed.holds) <= commit.MaxCounter &&
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
 	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })
@@ -105,22 +104,22 @@ func decodeNotice(b []byte) (*notice, error) {
 
 // Disown returns the answer of a host that has no such elastic job, or nil if the message calls for none.
 // It lets a founder go ahead, and tells members that a seat's process has ended.
-func Disown(msg []byte, p wire.Protocol) []byte {
+func Disown(msg []byte) []byte {
 	n, err := decodeNotice(msg)
 	if err != nil || !n.minds() {
 		return nil
 	}
 	a := address{kind: commit.KindNotice, incarnation: 1, answer: true, vacant: true, read: n.token}
-	return commit.AppendView(wire.Append(wire.Append(nil, p, a), wire.Newest, news{}), p, nil)
+	return commit.AppendView(wire.Append(wire.Append(nil, a), news{}), nil)
 }
 
 // Glance is a fixed job's Config.OtherKind.
-func Glance(msg []byte, p wire.Protocol) (commit.Glimpse, bool) {
+func Glance(msg []byte) (commit.Glimpse, bool) {
 	n, err := decodeNotice(msg)
 	if err != nil {
 		return commit.Glimpse{}, false
 	}
-	return commit.Glimpse{ToNeighbour: !n.asks && !n.answer, Begun: n.record.exists(), Answer: Disown(msg, p)}, true
+	return commit.Glimpse{ToNeighbour: !n.asks && !n.answer, Begun: n.record.exists(), Answer: Disown(msg)}, true
 }
 
 // minds reports whether the sender would act on hearing that the recipient is not in its job.

@@ -34,7 +34,7 @@ func sampleNotice() *notice {
 }
 
 func (n *notice) encode() []byte {
-	return commit.AppendView(wire.Append(wire.Append(nil, wire.Newest, n.address), wire.Newest, n.news), wire.Newest, n.whole)
+	return commit.AppendView(wire.Append(wire.Append(nil, n.address), n.news), n.whole)
 }
 
 func TestANoticeSurvivesItsEncoding(t *testing.T) {

@@ -223,7 +223,7 @@ func (p *post) sender(from mesh.Host, n *notice) *contact {
 
 // tell sends news to each contact for whom it has changed, or is due again.
 func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address) {
-	p.scratch = wire.Append(p.scratch[:0], wire.Newest, *n)
+	p.scratch = wire.Append(p.scratch[:0], *n)
 	changed := !bytes.Equal(p.scratch, last.news)
 	if changed {
 		last.news, last.changed, p.scratch = p.scratch, p.now, last.news
@@ -252,7 +252,7 @@ func (p *post) askAround(n news, opened bool) {
 	if p.now.Sub(p.asked) < p.interval(false) {
 		return
 	}
-	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, n)
+	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], n)
 	p.sought++
 	for _, s := range n.record.seats {
 		if s.Site() == p.cfg.Self.Site || p.speaker(s.Site()) != nil {
@@ -278,7 +278,7 @@ func (p *post) seek(hosts []int, n news) {
 	if p.now.Sub(p.asked) < p.interval(false) {
 		return
 	}
-	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, n)
+	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], n)
 	p.sought++
 	for _, c := range p.remotes {
 		if site := c.host.Site; p.speaker(site) == nil && p.outwaited(c, time.Time{}) && int(site) < len(hosts) {
@@ -290,7 +290,7 @@ func (p *post) seek(hosts []int, n news) {
 
 // answer replies to one who is not a contact.
 func (p *post) answer(to mesh.Host, question *notice, a address, n news) {
-	p.scratch, a.answer = wire.Append(p.scratch[:0], wire.Newest, n), true
+	p.scratch, a.answer = wire.Append(p.scratch[:0], n), true
 	p.send(to, a, p.scratch, n.wholeFor(question))
 }
 
@@ -317,8 +317,7 @@ func (p *post) encode(to mesh.Host, a address, news []byte, whole *panel.View) [
 	a.kind, a.place, a.replaces, a.leaving = commit.KindNotice, p.place, p.replaces, p.leaving
 	a.token, a.claim = p.token(), p.claim
 	a.age = p.age()
-	protocol := p.cfg.ProtocolWith(to)
-	p.wire = commit.AppendView(append(wire.Append(p.wire[:0], protocol, a), news...), protocol, whole)
+	p.wire = commit.AppendView(append(wire.Append(p.wire[:0], a), news...), whole)
 	return p.wire
 }
 

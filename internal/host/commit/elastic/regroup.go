@@ -35,7 +35,7 @@ func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool
 				return panel.View{}, false
 			}
 			d.revival.proposed = true
-			return v.Successor(e.cfg.Marked(r.draft()), func(site mesh.Site) *commit.ViewNews {
+			return v.Successor(r.draft(), func(site mesh.Site) *commit.ViewNews {
 				seat, _ := r.seatOf(site)
 				return e.newsFrom(seat.Hosts[0])
 			})

@@ -215,7 +215,7 @@ func (d *delegate) revive(a *assembly) bool {
 	if !d.leftAsKnown(founding.LikelyViews()) || r.leaps != leapt {
 		return false
 	}
-	run, whole, done := founding.Advance(a.now, e.cfg.Marked(next.draft()), make([]naming.Word, 1))
+	run, whole, done := founding.Advance(a.now, next.draft(), make([]naming.Word, 1))
 	d.site.word = founding.Word()
 	if !d.hasStoppedRun() || !done || r.leaps != leapt || !e.learn(run, e.views.Secret, whole) {
 		return false

@@ -57,7 +57,7 @@ func (c *rollCall) call(views []panel.View) bool {
 		repeat = askTime // there may be hundreds
 	}
 	if p.now.Sub(r.asked) >= repeat {
-		r.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+		r.asked, p.scratch = p.now, wire.Append(p.scratch[:0], e.news())
 		for _, h := range silent {
 			p.send(h, address{asks: true}, p.scratch, nil)
 		}
@@ -87,7 +87,7 @@ func (c *rollCall) askOn() {
 	if len(c.unasked) == 0 || !e.Knows() || p.claim.seated == 0 || p.leaving || p.now.Sub(c.askedOn) < commit.IdleRepeat {
 		return
 	}
-	c.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+	c.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], e.news())
 	c.turns++
 	p.send(commit.InTurn(c.unasked, c.turns), address{asks: true}, p.scratch, nil)
 }

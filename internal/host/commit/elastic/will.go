@@ -50,13 +50,13 @@ func (e *Member) Wills(ended, away func(mesh.Host) bool) (wills []mesh.Will) {
 	}
 	for _, seat := range r.seats {
 		if lags(seat.Hosts, seat.id, r.steps.Next) {
-			wills = append(wills, e.views.WillsOf(heirOf(r.job, seat.id, stillSeated), r.steps)...)
+			wills = append(wills, e.views.Secret.Will(heirOf(r.job, seat.id, stillSeated), r.steps))
 		}
 	}
 	for _, x := range r.exits {
 		// A site that has a seat again may have been mended, and its hosts have then not lost theirs.
 		if !r.sites().Has(x.site()) && lags(x.hosts, x.seat, commit.MaxCounter) {
-			wills = append(wills, e.views.WillsOf(heirOf(r.job, x.seat, r.fateOfExits()), commit.Ledger{Commits: x.commits})...)
+			wills = append(wills, e.views.Secret.Will(heirOf(r.job, x.seat, r.fateOfExits()), commit.Ledger{Commits: x.commits}))
 		}
 	}
 	return wills

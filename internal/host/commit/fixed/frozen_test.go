@@ -13,7 +13,7 @@ import (
 func TestFrozenMessages(t *testing.T) {
 	late := commit.Fault{Site: 1, Cause: commit.Late, Detail: "why"}
 	m := sampleMessage(view{4, 2, []entry{{5, 6, 1}, {7, 8, 2}}}, commit.Ledger{Next: 9, Commits: 8, Since: 9}.Aborted(late, true), late, 500)
-	frozen.Check(t, "message", wire.Oldest, wire.Newest, encode(m), func(b []byte) error { _, err := decode(b); return err })
+	frozen.Check(t, "message", encode(m), func(b []byte) error { _, err := decode(b); return err })
 }
 
 // Relays keep a view's state across an upgrade. The code of commits ba4460d8 and bfd7c2bb gave these bytes.

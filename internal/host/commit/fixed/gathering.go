@@ -111,7 +111,7 @@ func (g *gathering) draft(v view, l commit.Ledger) panel.View {
 	for i, e := range v.entries {
 		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: g.cfg.Hosts[i][0], ID: e.process}, Roster: commit.Mix(e.delegate, e.roster)})
 	}
-	return g.cfg.Marked(draft)
+	return draft
 }
 
 func (g *gathering) suspect() commit.Fault {

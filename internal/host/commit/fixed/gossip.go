@@ -68,7 +68,7 @@ func (m *Member) meetElastic(now time.Time, from mesh.Host, b []byte) bool {
 
 // disown tells the sender of an elastic job's notice that this host is in no such job, if it minds.
 func (m *Member) disown(to mesh.Host, b []byte) (commit.Glimpse, bool) {
-	g, ok := m.cfg.Glimpse(to, b)
+	g, ok := m.cfg.Glimpse(b)
 	if g.Answer != nil {
 		m.cfg.Send(to, g.Answer)
 	}
@@ -116,7 +116,8 @@ func (m *Member) ofLastView(msg *message) bool {
 }
 
 func (m *Member) answer(to mesh.Host, msg *message) {
-	r := report{failure: m.failure, memory: m.pooled(nil), postscript: m.cfg.PostscriptTo(&m.views.ViewNews)}
+	r := report{failure: m.failure, memory: m.pooled(nil)}
+	r.ViewNews = m.cfg.Told(r.ViewNews)
 	m.scratch = r.append(m.scratch[:0])
 	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch, r.wholeFor(msg))
 }
@@ -148,7 +149,6 @@ func (m *Member) hear(p *peer, msg *message) {
 		m.failure = msg.failure
 	default:
 		m.remember(&msg.memory)
-		m.views.HearSecret(&m.cfg, &msg.ViewNews)
 		m.gathering.hearOffers(msg.offers)
 		switch {
 		case msg.failure == commit.Lost && (!m.hasJoined || msg.Run == m.views.Run):

@@ -54,21 +54,19 @@ type report struct {
 	missed           mesh.SiteSet // the positions whose delegates it has failed to hear for a while
 	held             mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
 	acceptor         commit.Acceptor[commit.Fault]
-
-	postscript commit.Postscript `since:"3"`
 }
 
 // append leaves out the view's entries. Whoever needs those is sent the whole view.
 func (r report) append(b []byte) []byte {
 	r.view.entries = nil
-	return wire.Append(b, wire.Newest, r)
+	return wire.Append(b, r)
 }
 
 // decode parses a message. The result does not refer to b.
 func decode(b []byte) (*message, error) {
 	r := wire.NewReader(b)
 	m := &message{wire.Read[envelope](&r), wire.Read[report](&r)}
-	m.whole, m.Secret, m.Revision = commit.ReadView(&r, m.Stamp), m.postscript.Secret, m.postscript.Revision
+	m.whole = commit.ReadView(&r, m.Stamp)
 	if m.whole != nil {
 		s, err := wire.DecodeStored[stored](m.whole.State)
 		r.Require(err == nil)
@@ -81,7 +79,7 @@ func decode(b []byte) (*message, error) {
 }
 
 // Glance is an elastic job's Config.OtherKind.
-func Glance(msg []byte, _ wire.Protocol) (commit.Glimpse, bool) {
+func Glance(msg []byte) (commit.Glimpse, bool) {
 	m, err := decode(msg)
 	if err != nil {
 		return commit.Glimpse{}, false

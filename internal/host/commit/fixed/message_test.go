@@ -16,7 +16,7 @@ import (
 )
 
 func encode(m *message) []byte {
-	return commit.AppendView(m.report.append(wire.Append(nil, wire.Newest, m.envelope)), wire.Newest, m.whole)
+	return commit.AppendView(m.report.append(wire.Append(nil, m.envelope)), m.whole)
 }
 
 // largest returns a message with every field set, and as long as it can be.
@@ -31,7 +31,7 @@ func largest() *message {
 }
 
 func sampleMessage(v view, l commit.Ledger, f commit.Fault, count uint64) *message {
-	news, whole := committest.SampleView(panel.View{Seats: []panel.Seat{{Roster: 1}}, State: wire.Append(nil, wire.Newest, stored{v, l})})
+	news, whole := committest.SampleView(panel.View{Seats: []panel.Seat{{Roster: 1}}, State: wire.Append(nil, stored{v, l})})
 	return &message{
 		envelope{commit.KindMessage, 1, 2, 3, 1<<64 - 1, count, true, true, f},
 		report{

@@ -91,7 +91,7 @@ func (n *neighbourhood) plead(report []byte, opened bool) {
 
 // revise encodes r into last, and reports whether that changed it.
 func (n *neighbourhood) revise(last *[]byte, r *report) bool {
-	r.postscript = n.cfg.PostscriptTo(&r.ViewNews)
+	r.ViewNews = n.cfg.Told(r.ViewNews)
 	n.scratch = r.append(n.scratch[:0])
 	if bytes.Equal(n.scratch, *last) {
 		return false
@@ -118,8 +118,7 @@ func (n *neighbourhood) send(to mesh.Host, e envelope, report []byte, whole *pan
 	n.sequence++
 	e.kind, e.settings, e.incarnation = commit.KindMessage, n.settings, n.cfg.Incarnation
 	e.generation, e.sequence, e.joined = n.cfg.Generation, n.sequence, n.hasJoined
-	protocol := n.cfg.ProtocolWith(to)
-	n.wire = commit.AppendView(append(wire.Append(n.wire[:0], protocol, e), report...), protocol, whole)
+	n.wire = commit.AppendView(append(wire.Append(n.wire[:0], e), report...), whole)
 	n.cfg.Send(to, n.wire)
 }
 

@@ -10,9 +10,9 @@ import (
 // Wills sum up the member's ledger, for hosts of its view that it cannot wait to tell.
 func (m *Member) Wills() []mesh.Will {
 	if f := m.round.refused; f.Exists() {
-		return m.views.WillsOf(m.refusers(), m.ledger.Aborted(f, false))
+		return []mesh.Will{m.views.Secret.Will(m.refusers(), m.ledger.Aborted(f, false))}
 	}
-	return m.views.WillsOf(m.view.id, m.ledger)
+	return []mesh.Will{m.views.Secret.Will(m.view.id, m.ledger)}
 }
 
 // refusers stands for the view in a will whose last abort is only a refusal.

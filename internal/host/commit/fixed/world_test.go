@@ -177,7 +177,6 @@ func (w *world) rejoin(n *node) {
 		Incarnation: w.rand.Uint64(), Generation: n.generation, Secret: committest.SecretOf(n.host, uint64(n.process)<<8|n.generation),
 		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), slices.Clone(msg)) },
 		Ask:  func(to mesh.Site, q panel.Question) { w.ask(n, to, q) }, Cluster: w.relays, Process: uint32(n.process),
-		Protocol: committest.Newest,
 	}, w.now)
 	w.each(w.noteSkip)
 	w.observe(n)

@@ -29,8 +29,8 @@ func (chunks) Report(time.Time, lane.State) lane.Advice {
 // The race detector makes pools forget, so this file is built without it.
 func TestSendingAndReceivingAllocateNothing(t *testing.T) {
 	now, delivered, packets := origin, 0, 0
-	s := NewSender(1, wire.Newest, testKeys, chunks{}, now)
-	r := NewReceiver(1, wire.Newest, testKeys, func(f *wire.Frame) { delivered++; f.Release() }, now)
+	s := NewSender(1, testKeys, chunks{}, now)
+	r := NewReceiver(1, testKeys, func(f *wire.Frame) { delivered++; f.Release() }, now)
 	buf, ackBuf := make([]byte, MaxBatch), make([]byte, 0, MaxAck)
 	second := func() {
 		for range 1000 {

@@ -14,7 +14,7 @@ func BenchmarkColdChunk(b *testing.B) {
 	for _, i := range rand.Perm(len(blocks)) {
 		blocks[i] = newBlock(sealedChunk(0, wire.ChunkSize), data)
 	}
-	out, buf, scratch := box{id: 1, protocol: wire.Newest, keys: testKeys}, make([]byte, MaxBatch), make([]byte, maxPacket)
+	out, buf, scratch := box{id: 1, keys: testKeys}, make([]byte, MaxBatch), make([]byte, maxPacket)
 	b.Run("seal", func(b *testing.B) {
 		for n := 0; b.Loop(); n++ {
 			buf = buf[:0]

@@ -65,12 +65,12 @@ func TestReplayedPacketsDoNothing(t *testing.T) {
 
 func TestReplayedAndReflectedAcknowledgementsAreRejected(t *testing.T) {
 	f := &flow{link: newLink(t, mbit, ms), lead: new(lead)}
-	s, r := NewSender(7, wire.Newest, testKeys, f, origin), NewReceiver(7, wire.Newest, testKeys, f.deliver, origin)
+	s, r := NewSender(7, testKeys, f, origin), NewReceiver(7, testKeys, f.deliver, origin)
 	ping, _ := s.Poll(origin, f.link.buf)
 	if s.Receive(origin, bytes.Clone(ping)) == nil {
 		t.Error("the sender took its own packet for an acknowledgement")
 	}
-	if NewReceiver(8, wire.Newest, testKeys, f.deliver, origin).Receive(origin, bytes.Clone(ping)) == nil {
+	if NewReceiver(8, testKeys, f.deliver, origin).Receive(origin, bytes.Clone(ping)) == nil {
 		t.Error("another lane took the packet")
 	}
 	if err := r.Receive(origin, ping); err != nil {
@@ -95,7 +95,7 @@ func TestKeysChangeWithTheEpoch(t *testing.T) {
 		return testKeys(acks, epoch)
 	}
 	f := &flow{link: l, lead: l.lead, size: anySize(l)}
-	f.sender, f.receiver = NewSender(1, wire.Newest, keys, f, f.now()), NewReceiver(1, wire.Newest, keys, f.deliver, f.farNow())
+	f.sender, f.receiver = NewSender(1, keys, f, f.now()), NewReceiver(1, keys, f.deliver, f.farNow())
 	f.sender.first, f.receiver.acks = start, start
 	f.offer(2000)
 	l.run(10 * time.Second)
@@ -111,7 +111,7 @@ func TestPacketNumbersOutgrowTheirPlaceInTheHeader(t *testing.T) {
 	l.loss, l.reorder = 0.02, 0.2
 	const start = 1<<numberBits - 100
 	f := &flow{link: l, lead: l.lead, size: anySize(l)}
-	f.sender, f.receiver = NewSender(2, wire.Newest, testKeys, f, f.now()), NewReceiver(2, wire.Newest, testKeys, f.deliver, f.farNow())
+	f.sender, f.receiver = NewSender(2, testKeys, f, f.now()), NewReceiver(2, testKeys, f.deliver, f.farNow())
 	f.sender.first, f.receiver.packets.newest = start, start-1
 	f.sender.lastAck, f.receiver.acks = start, start
 	f.sender.late, f.receiver.late = math.MaxUint32-3, math.MaxUint32-3

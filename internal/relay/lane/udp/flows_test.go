@@ -41,7 +41,7 @@ func TestAFastLaneSendsFromSeveralPortsOfItsAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	l := NewLane(0, 1, wire.Newest, testKeys, fastSource{10000 * mbit})
+	l := NewLane(0, 1, testKeys, fastSource{10000 * mbit})
 	l.SendFrom(netip.MustParseAddr("127.0.0.9"))
 	l.Aim(far.LocalAddr().(*net.UDPAddr).AddrPort())
 	ctx, stop := context.WithCancel(t.Context())
@@ -65,7 +65,7 @@ func TestAFastLaneSendsFromSeveralPortsOfItsAddress(t *testing.T) {
 }
 
 func TestPortsThatALaneNoLongerUsesAreClosed(t *testing.T) {
-	l := NewLane(0, 1, wire.Newest, testKeys, fastSource{})
+	l := NewLane(0, 1, testKeys, fastSource{})
 	l.Aim(netip.MustParseAddrPort("127.0.0.1:9"))
 	ctx, stop := context.WithCancel(t.Context())
 	defer l.readers.Wait()

@@ -16,7 +16,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 1, 8, 0, 0, 2, 0, 0, 0, 1, 0, 0, 0, 1, 8, 0, 8, 2, 0, 0, 0})
 	f.Add([]byte{1, 255, 255, 255, 255, 255, 255, 63, 57, 0, 0, 0, 200, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 1})
 	f.Fuzz(func(t *testing.T, script []byte) {
-		r := NewReceiver(1, wire.Newest, testKeys, func(frame *wire.Frame) {
+		r := NewReceiver(1, testKeys, func(frame *wire.Frame) {
 			if len(frame.B) == 0 || len(frame.B) > wire.MaxFrame {
 				t.Fatalf("a frame of %d bytes", len(frame.B))
 			}
@@ -25,7 +25,7 @@ func FuzzReceiver(f *testing.F) {
 		if r.Receive(origin, append([]byte{0, 0, 1}, script...)) == nil {
 			t.Fatal("a packet that was never sealed was taken")
 		}
-		out, now, number := box{id: 1, protocol: wire.Newest, keys: testKeys}, origin, uint64(1000)
+		out, now, number := box{id: 1, keys: testKeys}, origin, uint64(1000)
 		for ; len(script) >= 12; script = script[12:] {
 			number, now = uint64(max(int64(number)+int64(int8(script[0])), 1)), now.Add(time.Duration(script[11])*50*ms)
 			length, data, size := int(binary.BigEndian.Uint16(script[5:])), int(script[8]), int(binary.BigEndian.Uint16(script[9:]))
@@ -49,7 +49,7 @@ func FuzzSender(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		l := newLink(t, 10*mbit, 20*ms)
 		l.loss = 0.02
-		lane, keys := l.addFlow(), box{protocol: wire.Newest, keys: testKeys, acks: true}
+		lane, keys := l.addFlow(), box{keys: testKeys, acks: true}
 		lane.size = anySize(l)
 		lane.alterAck = func(ack []byte) []byte {
 			if len(script) < 3 {
@@ -81,7 +81,7 @@ func FuzzSender(f *testing.F) {
 }
 
 func TestFramesThatNeverCompleteCostBoundedMemory(t *testing.T) {
-	r, out := NewReceiver(1, wire.Newest, testKeys, nil, origin), box{id: 1, protocol: wire.Newest, keys: testKeys}
+	r, out := NewReceiver(1, testKeys, nil, origin), box{id: 1, keys: testKeys}
 	for n := uint64(1); n < 5*maxPartial; n++ {
 		header := append(binary.BigEndian.AppendUint32(out.appendPrefix(nil, n), uint32(n)), 8, 0, 0, 2)
 		if err := r.Receive(origin, out.seal(header, headerSize, n, noise[:1024])); err != nil {
@@ -97,7 +97,7 @@ func TestFramesThatNeverCompleteCostBoundedMemory(t *testing.T) {
 func TestAFrameThatArrivesSlowlyIsNotDropped(t *testing.T) {
 	const shards, slowFrame = 4, 1
 	delivered := 0
-	r, out := NewReceiver(1, wire.Newest, testKeys, func(*wire.Frame) { delivered++ }, origin), box{id: 1, protocol: wire.Newest, keys: testKeys}
+	r, out := NewReceiver(1, testKeys, func(*wire.Frame) { delivered++ }, origin), box{id: 1, keys: testKeys}
 	number := uint64(0)
 	receive := func(now time.Time, frame uint32, index byte) {
 		number++

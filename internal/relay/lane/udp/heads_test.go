@@ -46,10 +46,10 @@ func TestNoHeaderOfASealedChunkShowsOnALink(t *testing.T) {
 }
 
 func TestAShardThatIsDamagedOrCutShortIsRejected(t *testing.T) {
-	out := box{id: 1, protocol: wire.Newest, keys: testKeys}
+	out := box{id: 1, keys: testKeys}
 	const size = 600
 	genuine := out.sealHead(append(out.appendPrefix(nil, 1), 0, 0, 0, 1, size>>8, size&0xff, 0, 1), 1, noise[:size])
-	r := NewReceiver(1, wire.Newest, testKeys, (*wire.Frame).Release, origin)
+	r := NewReceiver(1, testKeys, (*wire.Frame).Release, origin)
 	for bit := range 8 * len(genuine) {
 		damaged := slices.Clone(genuine)
 		damaged[bit/8] ^= 1 << (bit % 8)

@@ -16,18 +16,18 @@ import (
 
 // AwaitKnocks aims l at each knock until remove is called, and returns the ID that knocks must bear.
 // at is the address of this machine that they come to.
-func (s *Server) AwaitKnocks(l *Lane, at netip.Addr, p wire.Protocol, keys Keys) (id uint32, remove func()) {
+func (s *Server) AwaitKnocks(l *Lane, at netip.Addr, keys Keys) (id uint32, remove func()) {
 	l.from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(at, uint16(s.Addr().Port)))
-	return s.add(p, (*wire.Frame).Release, l.Aim, keys)
+	return s.add((*wire.Frame).Release, l.Aim, keys)
 }
 
 // Knock brings in a lane that Add admitted, until ctx ends. It knocks whenever that lane
 // is silent, and from another port if it stays so. The other arguments are as for SendFrom and AwaitKnocks.
-func (s *Server) Knock(ctx context.Context, lane uint32, source netip.Addr, to netip.AddrPort, id uint32, p wire.Protocol, keys Keys) {
+func (s *Server) Knock(ctx context.Context, lane uint32, source netip.Addr, to netip.AddrPort, id uint32, keys Keys) {
 	const period = idlePing + 100*time.Millisecond
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	knocks := box{id: id, protocol: p, keys: keys}
+	knocks := box{id: id, keys: keys}
 	var conn *net.UDPConn
 	var heard time.Time
 	for number, taken := uint64(1), uint64(0); ; number++ {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -39,8 +38,8 @@ type Lane struct {
 
 // NewLane returns the lane to a Server that has given it an ID. mtu is what the kernel
 // believes of the path, or 0. The caller must then call Aim or AwaitKnocks, and Run.
-func NewLane(mtu int, id uint32, p wire.Protocol, keys Keys, source lane.Source) *Lane {
-	sender := NewSender(id, p, keys, source, time.Now())
+func NewLane(mtu int, id uint32, keys Keys, source lane.Source) *Lane {
+	sender := NewSender(id, keys, source, time.Now())
 	sender.jumbo = mtu > ethernetPacket+ipOverhead
 	return &Lane{wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}
 }

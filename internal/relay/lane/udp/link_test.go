@@ -252,7 +252,7 @@ const endless = 1 << 30
 func (l *link) addFlow() *flow {
 	f := &flow{link: l, lead: l.lead, size: func() int { return wire.ChunkSize }}
 	id := uint32(len(l.flows))
-	f.sender, f.receiver = NewSender(id, wire.Newest, testKeys, f, f.now()), NewReceiver(id, wire.Newest, testKeys, f.deliver, f.farNow())
+	f.sender, f.receiver = NewSender(id, testKeys, f, f.now()), NewReceiver(id, testKeys, f.deliver, f.farNow())
 	l.flows = append(l.flows, f)
 	f.poll()
 	return f

@@ -66,11 +66,10 @@ func LaneID(packet []byte) (id uint32, ok bool) {
 
 // box seals or opens the packets of one direction.
 type box struct {
-	id       uint32
-	protocol wire.Protocol // the lane's, from the connection that paired it
-	keys     Keys
-	acks     bool
-	cached   [2]struct {
+	id     uint32
+	keys   Keys
+	acks   bool
+	cached [2]struct {
 		epoch uint32
 		aead  cipher.AEAD
 	}
@@ -84,7 +83,7 @@ func (b *box) aead(number uint64) cipher.AEAD {
 	if c.aead == nil || c.epoch != epoch {
 		c.epoch, c.aead = epoch, secure.NewCipher(b.keys(b.acks, epoch))
 	}
-	b.nonce[3] = byte(b.protocol) // a data packet does not say its protocol, and must not be read by another
+	b.nonce[3] = wire.Protocol // a data packet does not say its protocol, and must not be read by another
 	binary.BigEndian.PutUint64(b.nonce[4:], number)
 	return c.aead
 }
@@ -161,8 +160,7 @@ type ack struct {
 }
 
 const (
-	maxAckWords = 32
-	// maxAckMessage leaves room for what later protocols add.
+	maxAckWords   = 32
 	maxAckMessage = 128
 	// MaxAck is the size of the largest acknowledgement.
 	MaxAck = prefixSize + maxAckMessage + 8*maxAckWords + tagSize

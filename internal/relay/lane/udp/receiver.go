@@ -59,8 +59,8 @@ type partial struct {
 }
 
 // NewReceiver returns the receiver of a lane. deliver keeps the frames, and must not call back.
-func NewReceiver(id uint32, p wire.Protocol, keys Keys, deliver func(*wire.Frame), now time.Time) *Receiver {
-	return &Receiver{in: box{id: id, protocol: p, keys: keys}, out: box{id: id, protocol: p, keys: keys, acks: true},
+func NewReceiver(id uint32, keys Keys, deliver func(*wire.Frame), now time.Time) *Receiver {
+	return &Receiver{in: box{id: id, keys: keys}, out: box{id: id, keys: keys, acks: true},
 		deliver: deliver, epoch: now, swept: now, partials: make(map[uint64]*partial)}
 }
 
@@ -188,7 +188,7 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	be := binary.BigEndian
 	dst = r.out.appendPrefix(dst, r.acks)
 	start := len(dst)
-	dst, draft := r.out.protocol.Begin(dst)
+	dst, draft := wire.Begin(dst)
 	dst = be.AppendUint64(be.AppendUint64(dst, newest), uint64(r.arrived.Sub(r.epoch)))
 	dst = draft.End(be.AppendUint32(dst, r.late))
 	for i := range words {

@@ -41,8 +41,8 @@ const reroutedRate = 4e6
 func newRerouted() *rerouted {
 	r := &rerouted{random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), out: 8 * time.Millisecond, back: 8 * time.Millisecond, loss: 0.005}
 	keys := func(bool, uint32) []byte { return make([]byte, KeySize) }
-	r.sender = NewSender(1, wire.Newest, keys, r, r.now)
-	r.receiver = NewReceiver(1, wire.Newest, keys, func(f *wire.Frame) { r.delivered += len(f.B); f.Release() }, r.now)
+	r.sender = NewSender(1, keys, r, r.now)
+	r.receiver = NewReceiver(1, keys, func(f *wire.Frame) { r.delivered += len(f.B); f.Release() }, r.now)
 	return r
 }
 

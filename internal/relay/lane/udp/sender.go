@@ -115,9 +115,9 @@ type shardOf struct {
 }
 
 // NewSender returns the sender of a lane.
-func NewSender(id uint32, p wire.Protocol, keys Keys, source lane.Source, now time.Time) *Sender {
+func NewSender(id uint32, keys Keys, source lane.Source, now time.Time) *Sender {
 	epoch := now.Add(-birth)
-	return &Sender{out: box{id: id, protocol: p, keys: keys}, in: box{id: id, protocol: p, keys: keys, acks: true}, source: source,
+	return &Sender{out: box{id: id, keys: keys}, in: box{id: id, keys: keys, acks: true}, source: source,
 		epoch: epoch, history: history{first: 1}, rate: rate.NewMeter(), mtu: mtuSearch{size: minPacket}}
 }
 

@@ -57,11 +57,11 @@ func (s *Server) Rejected() uint64 { return s.rejected.Load() }
 
 // Add admits a lane until remove is called, and returns the ID that its packets must bear. Its further
 // stripes, for each of which there are keys, have the IDs that follow. So they come to different sockets.
-func (s *Server) Add(p wire.Protocol, deliver func(*wire.Frame), keys ...Keys) (id uint32, remove func()) {
-	return s.add(p, deliver, nil, keys...)
+func (s *Server) Add(deliver func(*wire.Frame), keys ...Keys) (id uint32, remove func()) {
+	return s.add(deliver, nil, keys...)
 }
 
-func (s *Server) add(p wire.Protocol, deliver func(*wire.Frame), knocked func(netip.AddrPort), keys ...Keys) (id uint32, remove func()) {
+func (s *Server) add(deliver func(*wire.Frame), knocked func(netip.AddrPort), keys ...Keys) (id uint32, remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stripes := uint32(len(keys))
@@ -72,7 +72,7 @@ func (s *Server) add(p wire.Protocol, deliver func(*wire.Frame), knocked func(ne
 		}
 	}
 	for i := range stripes {
-		s.lanes[id+i] = &incoming{receiver: NewReceiver(id+i, p, keys[i], deliver, time.Now()), knocked: knocked}
+		s.lanes[id+i] = &incoming{receiver: NewReceiver(id+i, keys[i], deliver, time.Now()), knocked: knocked}
 	}
 	return id, func() {
 		s.mu.Lock()

@@ -40,7 +40,7 @@ func TestEveryStripeOfAFastLaneCarries(t *testing.T) {
 		keys = append(keys, func(acks bool, _ uint32) []byte { return wire.AppendBool(bytes.Repeat([]byte{i}, KeySize-1), acks) })
 	}
 	want, delivered := sealedChunk(0, 5000).B, drive.NewSignal()
-	id, remove := server.Add(wire.Newest, func(f *wire.Frame) {
+	id, remove := server.Add(func(f *wire.Frame) {
 		if !bytes.Equal(f.B, want) {
 			t.Error("a frame has changed")
 		}
@@ -51,7 +51,7 @@ func TestEveryStripeOfAFastLaneCarries(t *testing.T) {
 	var firsts [stripes]sync.Once
 	carrying.Add(stripes)
 	defer drive.Go(t.Context(), lane.NewStripes(wideLink{}, stripes, func(i int, source lane.Source) lane.Lane {
-		l := NewLane(0, id+uint32(i), wire.Newest, keys[i], counted{source, func() { firsts[i].Do(carrying.Done) }})
+		l := NewLane(0, id+uint32(i), keys[i], counted{source, func() { firsts[i].Do(carrying.Done) }})
 		l.Aim(server.Addr().AddrPort())
 		return l
 	}).Run)()

@@ -76,11 +76,15 @@ func TestAFounderThatWakesDoesNotEndItsSuccessor(t *testing.T) {
 }
 
 func TestFoundersNeedTwoWholeSitesUnlessAProcessHasQuit(t *testing.T) {
-	for name, mend := range map[string]func(*world, *launch){
-		"a relay returns":           func(w *world, _ *launch) { w.relays[1][2].down = false },
-		"it returns empty":          func(w *world, _ *launch) { w.start(1, 2, panel.Memory{}) },
-		"it leaves the file":        func(w *world, _ *launch) { w.relays[1][2].removed = true },
-		"a lifeline is seen to end": func(w *world, old *launch) { w.relays[1][0].HostEnded(old.first.Seats[1].Delegate) },
+	for name, mend := range map[string]func(w *world, old, next *launch){
+		"a relay returns":    func(w *world, _, _ *launch) { w.relays[1][2].down = false },
+		"it returns empty":   func(w *world, _, _ *launch) { w.start(1, 2, panel.Memory{}) },
+		"it leaves the file": func(w *world, _, _ *launch) { w.relays[1][2].removed = true },
+		"two lifelines are seen to end": func(w *world, old, next *launch) {
+			w.relays[1][0].HostEnded(old.first.Seats[1].Delegate)
+			w.waits(next, 0, 2) // one relay may lie
+			w.relays[1][1].HostEnded(old.first.Seats[1].Delegate)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 3)
@@ -88,7 +92,7 @@ func TestFoundersNeedTwoWholeSitesUnlessAProcessHasQuit(t *testing.T) {
 			w.relays[0][2].down, w.relays[1][2].down = true, true
 			next := w.launch(false, 0, 1, 2)
 			w.waits(next, 0, 2)
-			mend(w, old)
+			mend(w, old, next)
 			w.begins(next)
 		})
 	}

@@ -21,7 +21,7 @@ type Head struct {
 }
 
 func (h Head) encode() []byte {
-	return wire.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, h.Number), uint32(h.Members)), wire.Oldest, h.Labels)
+	return wire.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, h.Number), uint32(h.Members)), h.Labels)
 }
 
 // Result is that of one operation.

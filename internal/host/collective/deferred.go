@@ -58,10 +58,10 @@ type deferredMessage struct {
 // putOff leaves an early message with its sender.
 func (e *Engine) putOff(j *Job, from mesh.Host, m reduce.Message) transport.Verdict {
 	all, op := &e.deferred, jobOp{j, m.Name}
-	ticket, ok := e.transport.Defer(from, m.Frame)
-	if !ok || all.count >= maxDeferred {
+	if all.count >= maxDeferred {
 		return transport.Refused
 	}
+	ticket := e.transport.Defer(from, m.Frame)
 	if all.byOp == nil {
 		all.byOp = make(map[jobOp]*list.Element)
 	}

@@ -45,9 +45,9 @@ type Message struct {
 }
 
 // AppendHead encodes all but the body.
-func (m *Message) AppendHead(b []byte, p wire.Protocol) []byte {
+func (m *Message) AppendHead(b []byte) []byte {
 	be := binary.BigEndian
-	b, draft := p.Begin(b)
+	b, draft := wire.Begin(b)
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.Kind), m.Job), m.View), m.Step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.Group), m.Index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.past), m.slice), m.trees), uint32(m.ranks))

@@ -180,7 +180,7 @@ func TestTheLargestAnswerFitsAFrameAndGoesBack(t *testing.T) {
 }
 
 func FuzzQuestion(f *testing.F) {
-	f.Add(wire.Append(nil, wire.Newest, Question{List: true, Job: "job", Steps: []uint64{1}, Windows: []Window{{5, 1}, {math.MinInt64, math.MaxInt64}}}))
+	f.Add(wire.Append(nil, Question{List: true, Job: "job", Steps: []uint64{1}, Windows: []Window{{5, 1}, {math.MinInt64, math.MaxInt64}}}))
 	r := widest()
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = wire.Decode[Answer](b)

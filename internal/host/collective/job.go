@@ -80,7 +80,7 @@ type Job struct {
 	unread   naming.Unread
 }
 
-// protocol is this host in the commit protocol: a fixed.Member or a elastic.Member.
+// protocol is this host in the commit protocol: a fixed.Member or an elastic.Member.
 type protocol interface {
 	Ledger
 	View() (id uint64, ok bool)
@@ -142,7 +142,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	}
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
-		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading, Protocol: e.transport.Protocol,
+		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading,
 		Send: j.sender(j.postState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
 		Paused: e.transport.Paused(now),
 	}
@@ -345,6 +345,8 @@ func (j *Job) Leave(now time.Time) {
 func (j *Job) Close() {
 	e := j.engine
 	if j.step != nil {
+		j.step.StopTiming(j.now)
+		j.record(j.step)
 		j.step.Detach()
 	}
 	j.lastLooks.End()

@@ -111,6 +111,28 @@ func TestAStarvedNodeIsStoppedForItsShareOfTheTime(t *testing.T) {
 	})
 }
 
+func TestAStolenNodeIsStoppedWhileItsNetworkIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := must(wan.New(must(scenario.Load("one-link")), wan.Options{Unshaped: true}))
+		node := &Node{cluster: &Cluster{open: t.Context()}, Net: must(network.AddNode("a"))}
+		must(node.Net.Impair(scenario.Fault{Do: scenario.Steal, Pct: 70}))
+		undo, stoppedMs := node.followSteal(), 0
+		for range 2000 {
+			synctest.Wait()
+			node.mu.Lock()
+			if from, _ := node.Net.Slice(); from.After(time.Now()) != (node.paused == 1) {
+				t.Errorf("it has %d pauses, and its network runs in %v", node.paused, time.Until(from))
+			}
+			stoppedMs += node.paused
+			node.mu.Unlock()
+			time.Sleep(time.Millisecond)
+		}
+		if undo() != nil || stoppedMs != 1400 || node.paused != 0 {
+			t.Errorf("stopped for %d ms of two seconds, and left with %d pauses", stoppedMs, node.paused)
+		}
+	})
+}
+
 func TestCrashIsReported(t *testing.T) {
 	c := startSleepers(t, "")
 	if err := must(os.FindProcess(c.NodesOf("far", pki.Host)[0].PID())).Kill(); err != nil {

@@ -10,7 +10,7 @@ import (
 
 func newGenerateCommand() *cobra.Command {
 	var seed uint64
-	var calm bool
+	var calm, hard bool
 	var unrest string
 	cmd := &cobra.Command{
 		Use:   "generate",
@@ -20,6 +20,9 @@ func newGenerateCommand() *cobra.Command {
 It has 3 to 12 unequal sites with round trips up to 250 ms, and often missing
 links, shared uplinks, sub-second swings or skewed shards. All sites are joined.
 Unless --calm is given, some links have jitter, bursts of loss or other tenants.
+
+With --hard it is one of the corpus's hard networks, which have slow or full
+machines, sites outside the job, blinking links, metros or uneven routes.
 
 With --unrest it is a given scenario instead, as an elastic job of 100 steps in
 which sites are late, are lost and return, and relays die. With --calm too, it
@@ -36,12 +39,18 @@ is that job with no faults.`,
 			if calm {
 				generate = scenario.GenerateCalm
 			}
+			if hard {
+				generate = scenario.Hard
+			}
 			return printScenario(cmd, generate(seed))
 		},
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "which scenario to make")
 	cmd.Flags().BoolVar(&calm, "calm", false, "leave out jitter, bursts of loss and tenants; with --unrest, the faults")
 	cmd.Flags().StringVar(&unrest, "unrest", "", "draw faults for this scenario `file`, or embedded one")
+	cmd.Flags().BoolVar(&hard, "hard", false, "draw one of the corpus's hard networks")
+	cmd.MarkFlagsMutuallyExclusive("hard", "calm")
+	cmd.MarkFlagsMutuallyExclusive("hard", "unrest")
 	return cmd
 }
 

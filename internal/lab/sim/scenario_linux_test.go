@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, or with a number, of that network of the corpus")
+	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, or of a network of the corpus, such as 86 or hard-86")
 	scenarioWide  = flag.Bool("wide", false, "in the wide shape")
 	scenarioScale = flag.Float64("shrink", 20, "divide its capacities and sizes by this")
 	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
@@ -39,8 +39,9 @@ func TestScenario(t *testing.T) {
 		t.Skip("give -scenario to measure")
 	}
 	m := measurement{scale: *scenarioScale, wide: *scenarioWide, steps: *scaleSteps}
-	if seed, err := strconv.ParseUint(*scenarioName, 10, 64); err == nil {
-		m = fromCorpus(seed)
+	number, hard := strings.CutPrefix(*scenarioName, hardPrefix)
+	if seed, err := strconv.ParseUint(number, 10, 64); err == nil {
+		m = fromCorpus(seed, hard)
 	} else {
 		m.full = loadScenario(t)
 	}
@@ -70,6 +71,7 @@ type measurement struct {
 	full  *scenario.Scenario
 	scale float64
 	wide  bool
+	hard  bool // it has the scenario's own machines
 	weak  bool // the relays' processors can barely move what the links can
 	steps int
 
@@ -78,6 +80,9 @@ type measurement struct {
 }
 
 func (m measurement) String() string {
+	if m.hard {
+		return fmt.Sprintf("%s, %d sites of %d relays and %d hosts", m.full.Name, len(m.full.Sites), m.full.Sites[0].Relays, m.full.Sites[0].Hosts)
+	}
 	return fmt.Sprintf("%s, %d sites, wide %v, weak %v", m.full.Name, len(m.full.Sites), m.wide, m.weak)
 }
 
@@ -121,6 +126,10 @@ func (m measurement) run(t *testing.T) (got figures) {
 	if m.wide {
 		cfg = cluster(len(sc.Sites), 16, 2)
 		cfg.laneRate = 500 * bytesPerMbit / m.scale
+	}
+	if m.hard {
+		cfg = cluster(len(sc.Sites), sc.Sites[0].Relays, sc.Sites[0].Hosts)
+		cfg.laneRate = 2000 * bytesPerMbit / m.scale
 	}
 	if m.study != nil {
 		cfg = cluster(len(sc.Sites), *scaleRelays, *scaleHosts)

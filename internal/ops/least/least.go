@@ -2,7 +2,7 @@
 //
 // It counts links, uplinks, bottlenecks that links share, relays, hosts, each host's own shards, and one trip.
 // Sums may take any mix of trees, whose edges may take any mix of paths, through any site. Only the hosts
-// of a job's sites add or copy. Headers, the commit and the time to add are left out, so no run can reach it.
+// of a job's sites add or copy. Headers, the commit and the time to add are left out, so real steps take longer.
 //
 // It is the yardstick for Braid's planner, and so shares no code with it. All rates are in bytes a second.
 package least

@@ -8,10 +8,10 @@
 | The agent follows no link out of the folder that it is given | `agent/opener.go` |
 | A receiver makes each file once, and renames only what it has synced and read back with that digest | `parcel/verify.go` |
 | Each claim works in folders of its own, so no result depends on a lock | `parcel/claim.go` |
-| A merge touches only the copy's names, and those never hold old and new files together | `parcel/merge.go` |
+| A merge touches only the copy's names, and [turns them all at once](merging-through-links.md) | `parcel/merge.go` |
 | A merge resolves each folder once, and deletes nothing old until the sender's names are seen to lead to those folders | `parcel/folders.go` |
 | A copy replaces only files of copies that are known to have been started before it | `parcel/order.go`, `onset` |
-| An undo removes only what is still the copy's own, and replaces nothing | `parcel/undo.go` |
+| An undo removes only what is still the copy's own, and replaces nothing | `parcel/settle.go` |
 
 ## Cost
 
@@ -34,7 +34,7 @@ So a reader saw all the old files or all the new, even after a kill. But it touc
 It [split their checkpoints](bugs/merge-splits-a-checkpoint.md), [deleted their working folder](bugs/recovery-deletes-a-working-folder.md) and [took back later files](bugs/recovery-takes-back-later-files.md).
 Two tiny files took 33 to 47 s to enter a folder with 10,000 subfolders, and a folder of an overlay's lower layer was refused. Its drawn tests had no second writer.
 
-The merge is now in place. The price is that the folder [lacks files](bugs/folder-lacks-files-until-recovery.md) during the renames, and after a kill until recovery.
+The next design moved the old files out and then the new ones in, so the folder [lacked files](bugs/folder-lacks-files-until-recovery.md) meanwhile. A merge now [goes through links](merging-through-links.md).
 
 ## Folders that move
 
@@ -43,7 +43,7 @@ Three checks in a row found a path that came to mean something else between two 
 - A merge opens each folder once, and renames through that. It keeps at most a sixteenth of the process's descriptors. Further folders are opened for each use, and must have their recorded identity.
   If one of those is moved out of reach, or is in an overlay's lower layer, the copy fails and its old files are kept apart.
 - After the syncs, one check goes from the offered path down to every folder. A move that comes later is a move of a finished copy.
-- A lone file keeps the old one by a hard link, or else by `RENAME_EXCHANGE`. With neither it takes a whole merge, so its name is free for a moment.
+- A lone file keeps the old one by a hard link, or else by `RENAME_EXCHANGE`. With neither it makes a copy of it.
 - At first only some errors counted as a refusal to link. That failed every merge on an rclone mount, which answers `EIO`.
 - Sending every copy through a merge would be one rule fewer. But a restart would then take apart a new folder that had appeared whole.
 - Recovery has no descriptors, so it searches for a moved folder by its inode number and birth time. With no birth time it does not, since a deleted folder's number is soon used again.

@@ -1,16 +1,11 @@
-# A folder lacks some of a copy's files until a merge that was cut short is undone
+# A folder lacked confirmed files during the next copy into it
 
-**Showed.** After a kill or a stop within a merge, the folder has part of the old checkpoint or part of the new. A loader that takes whichever shards it finds may accept that.
+**Showed.** With no fault, a reader found some of 16 shards missing while the next copy was renamed into place, and at worst all. After a kill the folder stayed so until recovery. A loader that takes whichever shards it finds accepted a part.
 
-**Found by** reading the design.
+**Found by** reading the design, and an independent check with a reader.
 
-**Cause.** No call renames several files at once.
+**Cause.** No call renames several files at once, so every old file left before any new one came.
 
-**Open.** Swapping in a stand-in hid this, and [lost other programs' data](../verified-copies.md#a-design-that-failed-moving-the-folder-aside).
+**Fix.** [Each name is a link for a moment](../merging-through-links.md), and one rename turns them all.
 
-**Considered, and not built.** Each name could first become a symbolic link through one more link, which is then turned from the old files to the new. Readers would see all of one version, even after a kill, and a log would go on in its old file.
-But `cp -a`, `tar`, a container that mounts only the folder, or a move of the folder would then get links that lead nowhere, and on NFS each step could replace another program's file.
-
-**Fixed for a stop.** An endpoint that is closing waits for a merge, unless its disk hangs for 10 s (`TestAnEndpointClosesOnlyOnceItsMergeIsOver`). A kill or a loss of power remains.
-
-**Test.** `TestAKilledMergeLeavesAllTheFilesEvenBeforeRecovery`, which is expected to fail.
+**Test.** `TestAMergeThatIsKilledAnywhereLeavesOneCheckpoint`, `TestARecoveryThatIsKilledAnywhereLeavesOneCheckpoint` and `TestAMergeThatFailsOnceUndoesItself`, which read the folder at every step.

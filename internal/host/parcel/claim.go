@@ -36,6 +36,7 @@ type claim struct {
 	lock     *os.File
 	id       uint64 // drawn at random, for the names of its own folders
 	hasSpare bool   // its try may hold the only name of an old file
+	mayStay  bool   // its merge has shown the new files, and is not known to have taken them back
 }
 
 // hidden returns the name of something that Braid keeps for another name.

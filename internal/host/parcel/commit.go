@@ -14,7 +14,7 @@ func (l *Landing) checkFit() error {
 	if err != nil {
 		return err
 	}
-	l.found = nil
+	l.found, l.renames = nil, 0
 	exists := map[string]bool{} // the copy's folders that are there already
 	for i, e := range l.Entries {
 		if i > 0 && !exists[path.Dir(e.Path)] {
@@ -22,6 +22,9 @@ func (l *Landing) checkFit() error {
 		}
 		name, shown := path.Join(l.name, e.Path), path.Join(l.to, e.Path)
 		info, err := l.look(name)
+		if info == nil || !info.IsDir() {
+			l.renames++
+		}
 		switch {
 		case err != nil:
 			return l.blame(i, err)
@@ -88,26 +91,28 @@ func (l *Landing) place(ctx context.Context) error {
 	if err := cmp.Or(l.verifyAgain(ctx), l.checkLock()); err != nil {
 		return err
 	}
+	err := errAppeared
+	for try := 0; try < displaceTries && err == errAppeared; try++ {
+		err = l.placeOnce()
+	}
+	return err
+}
+
+func (l *Landing) placeOnce() error {
 	m := l.newMerge()
 	defer m.closeFolders()
 	if err := m.describe(l.Entries, l.staged(0)); err != nil {
 		return err
 	}
-	if err := m.checkWay(); err != nil {
+	switch err := m.checkWay(); {
+	case err != nil:
 		return err
-	}
-	err := errNeedsMerge
-	switch {
 	case len(m.renames) == 0:
-		err = cmp.Or(m.syncWay(), m.checkWay())
+		return cmp.Or(m.syncWay(), m.checkWay())
 	case len(m.renames) > 1:
+		return m.run(l.staged(0), l.checkWhole)
 	case m.renames[0].IsDir:
-		err = m.placeFolder(l.staged(0), m.renames[0], l.checkWhole)
-	default:
-		err = m.placeFile(path.Join(l.staged(0), m.renames[0].Path), fmt.Sprintf("%s/replaced-%016x", l.try, l.id), m.renames[0])
+		return m.placeFolder(l.staged(0), m.renames[0], l.checkWhole)
 	}
-	if err != errNeedsMerge {
-		return err
-	}
-	return m.run(l.staged(0), l.checkWhole)
+	return m.placeFile(path.Join(l.staged(0), m.renames[0].Path), fmt.Sprintf("%s/replaced-%016x", l.try, l.id), m.renames[0])
 }

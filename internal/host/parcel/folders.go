@@ -53,6 +53,10 @@ func (m *merge) closeFolders() {
 		}
 	}
 	clear(m.folders)
+	if m.viewed.root != nil {
+		m.viewed.root.Close()
+		m.viewed = disk{}
+	}
 }
 
 // at calls do with the folder that holds an entry, and its name there. It fails with fs.ErrNotExist if that folder is out of reach.
@@ -138,11 +142,8 @@ func (m *merge) checkWay() error {
 func errMoved(name string) error { return fmt.Errorf("%s was moved or deleted during the copy", name) }
 
 // locate finds the folders of a record that are not open. For one that cannot be found, it takes any other that has its name.
-func (m *merge) locate() error {
-	unmoved, err := m.find(m.new)
-	if err != nil {
-		return err
-	}
+// It makes no search for those that are still staged.
+func (m *merge) locate(staged map[string]fs.FileInfo) error {
 	nearby := sync.OnceValues(m.identifyNearby)
 	for _, c := range m.changes {
 		if !c.IsDir || m.folders[c.Path].root != nil {
@@ -150,7 +151,7 @@ func (m *merge) locate() error {
 		}
 		info, err := m.occupant(c.Path)
 		var moved string
-		if want := cmp.Or(c.Old, c.New); err == nil && identity(info) != want && identity(unmoved[c.Path]) != want {
+		if want := cmp.Or(c.Old, c.New); err == nil && identity(info) != want && identity(staged[c.Path]) != want {
 			var paths map[uint64]string
 			paths, err = nearby()
 			moved = paths[want]

@@ -42,10 +42,11 @@ type Landing struct {
 
 	layout
 	*claim
-	try    string
-	ledger *os.File
-	kept   []transfer.Piece
-	found  []Entry // see checkFit
+	try     string
+	ledger  *os.File
+	kept    []transfer.Piece
+	found   []Entry // see checkFit
+	renames int     // how many names the copy would change, as of checkFit
 
 	// From KeepOrder.
 	order Order
@@ -74,6 +75,9 @@ func Land(ctx context.Context, root *os.Root, to string, m Manifest, watch *Watc
 	err = cmp.Or(l.checkSyncs(), l.checkHolder(alike), l.checkFit())
 	if err == nil {
 		err = l.prepare(ctx, alike)
+	}
+	if err == nil && l.renames > 1 && !l.isSource() { // the merge would find this out only once all has come
+		err = l.checkLinks(l.try)
 	}
 	if err != nil {
 		if ctx.Err() == nil {

@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path"
 )
 
 // A copy that changes only one name does so in one rename. It needs no record, since a kill leaves all that is old or all that is new.
 
-// errNeedsMerge says that one rename will not do, and that nothing has changed.
-var errNeedsMerge = errors.New("it takes a merge")
+// errAppeared says that another program has just made the folder that was to be new, and that nothing has changed.
+var errAppeared = errors.New("another program keeps making the copy's folders")
 
 // placeFolder gives a new folder its name, after which others may change it. So check comes before that, once it has
 // left the partial folder, which a user may be deleting.
@@ -25,14 +27,14 @@ func (m *merge) placeFolder(staged string, c change, check func(top string) erro
 		return m.fail(err)
 	}
 	if err := m.put(path.Join(m.new, c.Path), c.Path); errors.Is(err, fs.ErrExist) {
-		return cmp.Or(m.rename(m.new, staged), m.clear(), errNeedsMerge)
+		return cmp.Or(m.rename(m.new, staged), m.clear(), errAppeared)
 	} else if err != nil {
 		return m.fail(m.blame(c, err))
 	}
-	if err := m.settle(c); err != nil {
-		return m.fail(errors.Join(err, persist(m.writeRecord)))
+	if err := m.confirm(c); err != nil {
+		return m.fail(errors.Join(err, persist(func() error { return m.writeGob(m.record, m.changes) })))
 	}
-	m.tidy()
+	m.tidy(m.clear)
 	return nil
 }
 
@@ -44,8 +46,8 @@ func (m *merge) placeFile(from, spare string, c change) error {
 		return err
 	})
 	if err == nil {
-		err = m.settle(c)
-	} else if err != errNeedsMerge {
+		err = m.confirm(c)
+	} else {
 		err = m.blame(c, err)
 	}
 	if err != nil && named {
@@ -66,7 +68,7 @@ func (m *merge) replaceSparing(from, spare string, in disk, name string) (named 
 		err = between(m.disk, from, in, name, replace)
 		return err == nil, err
 	}
-	if !errors.Is(err, errNoLink) {
+	if !errors.Is(err, errNoLink) && !isFull(err) {
 		return false, err
 	}
 	if err := m.rename(from, spare); err != nil {
@@ -77,7 +79,14 @@ func (m *merge) replaceSparing(from, spare string, in disk, name string) (named 
 		err = between(m.disk, spare, in, name, replace)
 	}
 	if err != nil {
-		return false, cmp.Or(ifSupported(err), m.rename(spare, from), errNeedsMerge)
+		if err := cmp.Or(ifSupported(err), m.rename(spare, from)); err != nil {
+			return false, err
+		}
+		if err := ifThere(m.duplicate(in, name, spare)); err != nil {
+			return false, err
+		}
+		err = between(m.disk, from, in, name, replace)
+		return err == nil, err
 	}
 	old, err := m.look(spare)
 	if old != nil && old.IsDir() {
@@ -86,8 +95,30 @@ func (m *merge) replaceSparing(from, spare string, in disk, name string) (named 
 	return true, err
 }
 
-// settle syncs an entry's new name, and makes the last check.
-func (m *merge) settle(c change) error {
+// duplicate makes a spare of a file that can be neither linked nor exchanged.
+func (m *merge) duplicate(in disk, name, spare string) error {
+	old, err := in.look(name)
+	switch {
+	case old == nil:
+		return err
+	case !old.Mode().IsRegular():
+		return errors.New("it is no plain file, and its file system can neither link nor exchange it; remove it first")
+	}
+	const step = 8 << 20 // so that each operation is short
+	for at := int64(0); at <= old.Size() && err == nil; at += step {
+		err = in.with(name, os.O_RDONLY, 0, func(from *os.File) error {
+			to, err := m.root.OpenFile(spare, os.O_WRONLY|os.O_CREATE, old.Mode().Perm()|0o600)
+			if err != nil {
+				return err
+			}
+			return cmp.Or(errorOf(io.Copy(io.NewOffsetWriter(to, at), io.NewSectionReader(from, at, step))), to.Sync(), to.Close())
+		})
+	}
+	return err
+}
+
+// confirm syncs an entry's new name, and makes the last check.
+func (m *merge) confirm(c change) error {
 	return cmp.Or(m.syncHolders([]string{c.Path}), m.syncWay(), m.checkWay())
 }
 

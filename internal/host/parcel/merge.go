@@ -14,14 +14,18 @@ import (
 	"slices"
 )
 
-// A folder that exists takes several renames to fill. It never moves, and only the copy's own names in it are touched.
-// Every file that is replaced leaves before any new one comes, so those names never hold both. Beside the destination:
+// No call renames several files at once, so a merge into a folder that exists goes through symbolic links. The folder never moves,
+// and only the copy's own names in it are touched. A reader who opens those finds all the old files or all the new, at every moment:
 //
-//	.braid-merging-HASH/ID/record         what is needed to undo the merge (undo.go); it is renamed once that is not to be
-//	.braid-merging-HASH/ID/new/PATH       what has yet to move in
-//	.braid-merging-HASH/ID/old/PATH       the files that have moved out
-//	.braid-merging-HASH/ID/displaced-N    what another program put under entry N's name while that was free
-//	.braid-merging-HASH/ID/withdrawn-N    entry N, once an undo has taken it out again
+//  1. Each name becomes a link that leads, through one shared link, to its old file (links.go).
+//  2. One rename turns the shared link to the new files.
+//  3. Each name gets the file that it leads to (settle.go).
+//
+// A failure turns the shared link back, and ends with the same third step. Beside the destination:
+//
+//	.braid-merging-HASH/ID/plan        what is needed to end the merge after a kill; it is renamed once the new files are to stay
+//	.braid-merging-HASH/ID/new/PATH    the new files
+//	.braid-merging-HASH/ID/SLOT-KEY    see slot
 //
 // Every rename is from or to ID, so a merge can make no more once another claim has renamed that.
 // Nothing old is deleted until all is synced, and a last check has shown that the destination's name leads to the folders that were filled.
@@ -32,6 +36,7 @@ type change struct {
 	Path     string
 	IsDir    bool
 	Old, New uint64 // the identities of what had the name, and of what was staged
+	Key      uint64 // names it among the links. It is drawn at random, so that only those who can read its link can reach it there.
 }
 
 func (c change) isOldFolder() bool { return c.IsDir && c.Old != 0 }
@@ -42,7 +47,10 @@ type merge struct {
 	renames                     []change          // those of them that need one: files and new folders, in folders that exist
 	folders                     map[string]folder // by entry (folders.go)
 	top, work, record, new, old string
-	warning                     error // names what an undo could not put back
+	warning                     error // names what could not be put in its place
+
+	base, view string // the lowest folder that holds all the renames, and the name in it of the folder that the links lead to
+	viewed     disk   // that folder, if it is open
 }
 
 func (c *claim) newMerge() *merge {
@@ -107,39 +115,40 @@ func (m *merge) describe(entries []Entry, staged string) error {
 	return nil
 }
 
-// run moves in all that is staged, or undoes its work. check has the last word on what is staged.
+// run puts in place all that is staged, or undoes its work. check has the last word on what is staged.
 func (m *merge) run(staged string, check func(top string) error) error {
-	for _, step := range []func() error{
+	if err := inSequence(
 		m.makeWork,
+		func() error { return m.checkLinks(m.work) },
 		m.writePointer,
-		m.writeRecord,
+		func() error { return m.makeFolders(staged) },
+		m.writePlan,
 		func() error { return m.rename(staged, m.new) },
-		m.moveOut,
 		func() error { return check(m.new) },
+		m.makeView,
+		m.divertAll,
 		m.checkWay,
-		m.moveIn,
+		func() error { return m.turn(newSide) },
 		m.syncWay,
 		func() error { return m.checkEntries(func(change) bool { return true }) },
 		m.checkPlace,
-	} {
-		if err := step(); err != nil {
-			return m.fail(err)
-		}
+	); err != nil {
+		return m.fail(err)
 	}
-	if err := cmp.Or(m.markDone(), m.syncFolders(m.work)); err != nil {
-		if stuck := persist(func() error { return ifThere(m.rename(m.record+doneSuffix, m.record)) }); stuck != nil {
+	if err := cmp.Or(m.rename(m.plan(undecided), m.plan(done)), m.syncFolders(m.work)); err != nil {
+		if stuck := persist(func() error { return ifThere(m.rename(m.plan(done), m.plan(undecided))) }); stuck != nil {
 			return errors.Join(err, stuck)
 		}
 		return m.fail(err)
 	}
-	m.tidy()
+	m.tidy(m.finish)
 	return nil
 }
 
 // tidy clears up after a copy that has succeeded, whatever comes of this.
-func (m *merge) tidy() {
-	if err := persist(m.clear); err != nil && m.watch.Warn != nil {
-		m.watch.Warn(fmt.Errorf("delete what is left of a finished copy to %s: %w", m.to, err))
+func (m *merge) tidy(step func() error) {
+	if err := errors.Join(persist(step), m.warning); err != nil && m.watch.Warn != nil {
+		m.watch.Warn(fmt.Errorf("clear up after a finished copy to %s: %w", m.to, err))
 	}
 }
 
@@ -152,89 +161,10 @@ func (m *merge) makeWork() error {
 	return m.mkdir(m.work, 0o700)
 }
 
-func (m *merge) writeRecord() error {
+func (m *merge) writeGob(name string, value any) error {
 	var record bytes.Buffer
-	_ = gob.NewEncoder(&record).Encode(m.changes) // plain data cannot fail
-	return cmp.Or(m.writeFile(m.record, record.Bytes()), m.syncFolders(m.top, "."))
-}
-
-func (m *merge) moveOut() error {
-	made := map[string]bool{m.work: true}
-	var left []string
-	for _, c := range m.changes {
-		if c.IsDir || c.Old == 0 {
-			continue
-		}
-		to := path.Join(m.old, c.Path)
-		if err := m.makeFolder(path.Dir(to), made); err != nil {
-			return err
-		}
-		if err := m.moveAside(c, to); err != nil {
-			return m.blame(c, err)
-		}
-		left = append(left, c.Path)
-	}
-	names := slices.Sorted(maps.Keys(made))
-	return cmp.Or(inParallel(context.Background(), syncers, len(names), func(_, i int) error { return m.syncFolders(names[i]) }), m.syncHolders(left))
-}
-
-// moveAside frees a file's name. It fails if another program has put a folder there.
-func (m *merge) moveAside(c change, to string) error {
-	if err := ifThere(m.take(c.Path, to)); err != nil {
-		return err
-	}
-	info, err := m.look(to)
-	if info != nil && info.IsDir() {
-		return fs.ErrExist
-	}
-	return err
-}
-
-// displaceTries is how often a file's name is freed for it, while another program keeps taking that.
-const displaceTries = 100
-
-func (m *merge) displaced(n int) string { return fmt.Sprintf("%s/displaced-%d", m.work, n) }
-
-// makeFolder makes a folder, and those above it up to one that has been made. MkdirAll would bring back a merge that was taken over.
-func (m *merge) makeFolder(name string, made map[string]bool) error {
-	if made[name] {
-		return nil
-	}
-	made[name] = true
-	return cmp.Or(m.makeFolder(path.Dir(name), made), m.mkdir(name, 0o700))
-}
-
-// moveIn moves a new folder whole, unless another program has made it meanwhile.
-func (m *merge) moveIn() error {
-	moved := map[string]bool{}
-	var named []string
-	for n, c := range m.changes {
-		moved[c.Path] = moved[path.Dir(c.Path)]
-		if moved[c.Path] || c.isOldFolder() {
-			continue
-		}
-		err := m.put(path.Join(m.new, c.Path), c.Path)
-		for try := 0; try < displaceTries && !c.IsDir && errors.Is(err, fs.ErrExist); try++ {
-			if err := m.moveAside(c, m.displaced(n)); err != nil {
-				return m.blame(c, err)
-			}
-			err = m.put(path.Join(m.new, c.Path), c.Path)
-		}
-		moved[c.Path], named = err == nil, append(named, c.Path)
-		if c.IsDir && errors.Is(err, fs.ErrExist) {
-			err = m.at(c.Path, func(in disk, name string) error {
-				info, err := in.identify(name)
-				if err != nil || info == nil || !info.IsDir() {
-					return cmp.Or(err, fs.ErrExist)
-				}
-				return m.hold(c.Path, in, name, info, m.hasRoom())
-			})
-		}
-		if err != nil {
-			return m.blame(c, err)
-		}
-	}
-	return m.syncHolders(named)
+	_ = gob.NewEncoder(&record).Encode(value) // plain data cannot fail
+	return cmp.Or(m.writeFile(name, record.Bytes()), m.syncFolders(m.top, "."))
 }
 
 func (m *merge) blame(c change, err error) error {
@@ -255,11 +185,6 @@ func (m *merge) syncHolders(entries []string) error {
 		return m.at(entries[i], func(in disk, _ string) error { return in.syncFolders(".") })
 	})
 }
-
-const doneSuffix = ".done"
-
-// markDone is the one step after which recovery leaves the folder as it is. It must be synced before clear.
-func (m *merge) markDone() error { return m.rename(m.record, m.record+doneSuffix) }
 
 // clear removes what is left of a merge that has no record.
 func (m *merge) clear() error {

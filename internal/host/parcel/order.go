@@ -293,7 +293,7 @@ func (l *Landing) record(top string, names []string, commit func() error) error 
 	if err == nil {
 		err = l.record(top, names[1:], commit)
 	}
-	if err != nil {
+	if err != nil && !l.mayStay {
 		_ = l.offered.writeHistory(name, before) // one that stays can only fail an earlier copy
 	}
 	return err

@@ -3,7 +3,7 @@
 //
 // Neither end trusts names, times or the cache. The sender reads and lists its source a second time before it gives the digest.
 // The receiver locks the destination (claim.go), reads the copy back from its disk (verify.go), and only then renames it
-// (commit.go), unless a later copy was there first (order.go). If that takes several renames, they are all made or all undone (merge.go, undo.go).
+// (commit.go), unless a later copy was there first (order.go). If that takes several renames, readers see them all at once (merge.go).
 //
 // It opens a file for each read or write, so it holds no more descriptors than it has callers.
 package parcel

@@ -12,7 +12,7 @@ import (
 // A move is a call such as renameat, from a name in one open folder to a name in another.
 type move func(source int, from string, target int, to string) error
 
-var renameat2, linkat, replace = unix.Renameat2, unix.Linkat, move(unix.Renameat) // tests put others in their place
+var renameat2, linkat, symlinkat, replace = unix.Renameat2, unix.Linkat, unix.Symlinkat, move(unix.Renameat) // tests put others in their place
 
 // between makes a move from a path on one disk to a path on another.
 func between(source disk, from string, target disk, to string, do move) error {
@@ -30,11 +30,11 @@ func between(source disk, from string, target disk, to string, do move) error {
 }
 
 // errNoLink stands for the many errors with which a link is refused: for a folder, for another user's file, or where there are no hard links.
-var errNoLink = errors.New("no hard link can be made")
+var errNoLink = errors.New("no link can be made")
 
 func link(source int, from string, target int, to string) error {
 	err := linkat(source, from, target, to, 0)
-	if err == nil || err == unix.EEXIST || err == unix.ENOENT || err == unix.EINTR {
+	if err == nil || err == unix.EEXIST || err == unix.ENOENT || err == unix.EINTR || isFull(err) {
 		return err
 	}
 	return errNoLink
@@ -42,6 +42,63 @@ func link(source int, from string, target int, to string) error {
 
 func exchange(source int, from string, target int, to string) error {
 	return renameat2(source, from, target, to, unix.RENAME_EXCHANGE)
+}
+
+// swappedSuffix is for the name under which swap keeps a file, where it takes several calls.
+const swappedSuffix = ".swapped"
+
+// swap exchanges two names, and never leaves the target's free. Where no one call does that, as on NFS, a file that takes
+// the target's name between the first two is replaced. After a failure or a kill, finishSwap must come before any use of from.
+func swap(source int, from string, target int, to string) error {
+	if err := exchange(source, from, target, to); err == nil || ifSupported(err) != nil {
+		return err
+	}
+	if err := link(target, to, source, from+swappedSuffix); err != nil {
+		return err
+	}
+	if err := replace(source, from, target, to); err != nil {
+		return cmp.Or(unix.Unlinkat(source, from+swappedSuffix, 0), err)
+	}
+	for { // the caller must not repeat what has been done
+		if err := replace(source, from+swappedSuffix, source, from); err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+// finishSwap leaves under a name what it had before a swap, or else what it should have after that.
+func finishSwap(source int, from string, _ int, _ string) error {
+	err := unix.Fstatat(source, from, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
+	switch err {
+	case nil:
+		err = unix.Unlinkat(source, from+swappedSuffix, 0)
+	case unix.ENOENT:
+		err = replace(source, from+swappedSuffix, source, from)
+	}
+	return ifThere(err)
+}
+
+// symlink makes a symbolic link. Some file systems that have none answer as if the disk had failed.
+func (d disk) symlink(text, name string) error {
+	return between(d, name, d, name, func(folder int, name string, _ int, _ string) error {
+		err := symlinkat(text, folder, name)
+		if err == unix.EPERM || err == unix.EIO || (err != nil && ifSupported(err) == nil) {
+			return errNoLink
+		}
+		return err
+	})
+}
+
+// readLink returns the text of a symbolic link. It is empty if anything else has the name, or nothing.
+func (d disk) readLink(name string) (text string, err error) {
+	err = d.watch.Do(func() (err error) {
+		text, err = d.root.Readlink(name)
+		return err
+	})
+	if errors.Is(err, unix.EINVAL) {
+		return "", nil
+	}
+	return text, ifThere(err)
 }
 
 // renameIfFree fails with fs.ErrExist if something has the name. Where a rename cannot see to that, as on NFS, a link does.
@@ -54,7 +111,7 @@ func renameIfFree(source int, from string, target int, to string) error {
 	switch err := link(source, from, target, to); {
 	case err == nil:
 		return unix.Unlinkat(source, from, 0)
-	case err != errNoLink:
+	case err != errNoLink && !isFull(err):
 		return finishLink(source, from, target, to, err)
 	}
 	if err := unix.Fstatat(target, to, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != unix.ENOENT {

@@ -15,71 +15,14 @@ import (
 	"syscall"
 )
 
-// undoTries lets an undo outlast the burst of errors that failed its merge.
-const undoTries = 5
-
-// persist repeats a step until it succeeds, or has had undoTries.
-func persist(step func() error) error {
-	err := step()
-	for try := 1; try < undoTries && err != nil; try++ {
-		err = step()
-	}
-	return err
-}
-
-// fail undoes this merge, and adds to its error what could not be undone.
-func (m *merge) fail(cause error) error {
-	err := persist(m.abandon)
-	return errors.Join(cause, err, m.warning)
-}
-
-// recover takes over a merge that was cut short, if there is one, and abandons it.
-func (m *merge) recover() error {
-	earlier, err := m.list(m.top)
-	if err != nil {
-		return ifThere(err)
-	}
-	defer func() {
-		if m.warning != nil && m.watch.Warn != nil {
-			m.watch.Warn(m.warning)
-		}
-	}()
-	for _, id := range earlier {
-		if err := m.rename(path.Join(m.top, id), m.work); err != nil {
-			return err
-		}
-		err := m.abandon()
-		m.closeFolders()
-		if err != nil {
-			return err
-		}
-	}
-	return m.remove(m.top)
-}
-
-// abandon ends this claim's merge, unless another has taken it over. It undoes one that was not marked as done.
-func (m *merge) abandon() error {
-	if work, err := m.look(m.work); work == nil {
-		_ = m.remove(m.top) // if it is empty
-		return err
-	}
-	record, err := m.readFile(m.record)
-	if err == nil {
-		err = m.undo(record)
-	} else {
-		err = ifThere(err)
-	}
-	if err == nil {
-		err = m.syncFolders(m.work)
-	}
-	if err == nil {
-		err = m.clear()
-	}
-	if err != nil {
-		return fmt.Errorf("undo an unfinished copy to %s, whose files may be in %s: %w", m.to, path.Join(path.Dir(m.to), m.old), err)
-	}
-	return nil
-}
+// A record, in place of a plan, belongs to a new folder that is being taken back (lone.go), or to a merge that version 0.2 left unfinished.
+// Such a merge moved all the old files out, and then the new ones in. In its .braid-merging-HASH/ID:
+//
+//	record         its changes; it is renamed once they are not to be undone
+//	new/PATH       what has yet to move in
+//	old/PATH       the files that have moved out
+//	displaced-N    what another program put under entry N's name while that was free
+//	withdrawn-N    entry N, once an undo has taken it out again
 
 // undo takes out all the new files, and only then puts back the old. It may be cut short and repeated.
 func (m *merge) undo(record []byte) error {
@@ -87,7 +30,11 @@ func (m *merge) undo(record []byte) error {
 	if err := gob.NewDecoder(bytes.NewReader(record)).Decode(&m.changes); err != nil {
 		return err
 	}
-	if err := m.locate(); err != nil {
+	staged, err := m.find(m.new)
+	if err == nil {
+		err = m.locate(staged)
+	}
+	if err != nil {
 		return err
 	}
 	for _, step := range []func(there map[string]fs.FileInfo) error{m.withdraw, m.restore} {
@@ -102,7 +49,7 @@ func (m *merge) undo(record []byte) error {
 			return err
 		}
 	}
-	return m.markDone()
+	return m.rename(m.record, m.record+string(done))
 }
 
 // occupants returns what has each entry's name.
@@ -132,7 +79,7 @@ func (m *merge) withdraw(there map[string]fs.FileInfo) (err error) {
 		if !c.IsDir {
 			err = m.withdrawFile(c, own, fmt.Sprintf("%s/withdrawn-%d", m.work, n))
 			if err == nil {
-				err = m.withdrawFile(c, false, m.displaced(n))
+				err = m.withdrawFile(c, false, fmt.Sprintf("%s/displaced-%d", m.work, n))
 			}
 		} else if own {
 			err = ifThere(m.at(c.Path, disk.removeIfEmpty))

@@ -304,7 +304,7 @@ func TestAReceiverThatDiesAmidOrAfterItsRenamesOnlyDelaysACopy(t *testing.T) {
 			var died, restarted atomic.Bool
 			diskFault = func() error {
 				text, _ := os.ReadFile(in + "/" + c.renamed)
-				records, _ := filepath.Glob(in + "/.braid-merging-*/*/record")
+				records, _ := filepath.Glob(in + "/.braid-merging-*/*/plan")
 				if restarted.Load() || (!died.Load() && (string(text) != "new" || (c.finished && records != nil))) {
 					return nil
 				}
@@ -391,7 +391,7 @@ func TestAnEndpointClosesOnlyOnceItsMergeIsOver(t *testing.T) {
 		source, in := s.folderOf(sent), s.folderOf(files{"run/a": "old", "run/b": "old"})
 		var merging atomic.Bool
 		diskFault = func() error {
-			if _, err := os.Stat(in + "/run/a"); err != nil || merging.Load() {
+			if _, err := os.Readlink(in + "/run/a"); err == nil || merging.Load() {
 				merging.Store(true)
 				time.Sleep(time.Second)
 			}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -34,6 +36,7 @@ type bench struct {
 	sent, old, new filetree.Tree
 	to             string
 	killed         bool // a merge or its undo was stopped for good
+	noLinks        bool // hard links are refused
 }
 
 // Without flags, renames are as on NFS.
@@ -45,8 +48,10 @@ func newBench(t *testing.T, sent, old filetree.Tree, flags bool) *bench {
 	if !flags {
 		renameat2 = func(int, string, int, string, uint) error { return unix.EINVAL }
 	}
+	usual := linger
+	linger = 0
 	t.Cleanup(func() {
-		renameat2 = unix.Renameat2
+		renameat2, linger = unix.Renameat2, usual
 		b.root.Close()
 	})
 	return b
@@ -99,33 +104,76 @@ func (b *bench) commit(fault func() error) error {
 	return l.Commit(b.Context())
 }
 
-// isPartOf reports whether a tree has nothing but one version's files, and lacks none that the copy leaves alone.
-func (b *bench) isPartOf(got, version filetree.Tree) bool {
-	for name, n := range b.old {
-		if _, named := b.sent[name]; (!named || n.Mode.IsDir()) && got[name] != n {
-			return false
+// opened returns what a reader gets from each of a tree's names.
+func opened(t filetree.Tree) map[string]string {
+	got := map[string]string{}
+	for name, n := range t {
+		for hops := 0; n.Mode == os.ModeSymlink && hops < len(t); hops++ {
+			n = t[path.Join(path.Dir(name), n.Data)]
+		}
+		if n.Mode.IsRegular() && n.Mode != 0 {
+			got[name] = n.Data
 		}
 	}
-	for name, n := range got {
-		if version[name] != n {
-			return false
-		}
-	}
-	return true
+	return got
 }
 
-// judge demands the new tree after a success, and else the old or the new, which may lack files only between a kill and recovery.
+// read is a loader that takes whichever files it finds. It can reach nothing but the destination, as in a container.
+// It demands all the old files or all the new, and reports which.
+func (b *bench) read(when string) (isNew bool) {
+	b.Helper()
+	got := map[string]string{}
+	if root, err := b.root.OpenRoot("run"); err == nil {
+		defer root.Close()
+		must(0, fs.WalkDir(root.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
+			if mergingName.MatchString(path.Base(name)) {
+				return fs.SkipDir
+			}
+			if data, err := root.ReadFile(name); err == nil {
+				got["run/"+name] = string(data)
+			}
+			return err
+		}))
+	} else if data, err := b.root.ReadFile("run"); err == nil {
+		got["run"] = string(data)
+	}
+	if isNew = maps.Equal(got, opened(b.new)); !isNew && !maps.Equal(got, opened(b.old)) {
+		b.Errorf("%s, a reader got %.20q", when, got)
+	}
+	return isNew
+}
+
+func (b *bench) showsNew() bool {
+	text, _ := b.root.ReadFile("run/a")
+	return string(text) == "newa"
+}
+
+// watched is failing, with a reader who reads before each operation from the first that fails. Other tries cover the earlier ones.
+func (b *bench) watched(count *atomic.Int64, first, many int, err error) func() error {
+	fault := failing(count, first, many, err)
+	return func() error {
+		if n := int(count.Load()) + 1; n == first || n >= first+many {
+			b.read("amid the work")
+		}
+		return fault()
+	}
+}
+
+// judge demands the new tree after a success, and else the old or the new, which may have links only between a kill and recovery.
 // It then has a restarted receiver finish the copy.
 func (b *bench) judge(outcome error) {
 	b.Helper()
-	whole := func(when string, mayLack bool) {
+	whole := func(when string, mayLink bool) {
 		b.Helper()
+		if !b.read(when) && outcome == nil {
+			b.Fatalf("%s, a copy that succeeded is not there", when)
+		}
 		got := must(filetree.Read(b.target))
-		if !maps.Equal(got, b.new) && (outcome == nil || !(maps.Equal(got, b.old) || (mayLack && (b.isPartOf(got, b.old) || b.isPartOf(got, b.new))))) {
+		if !mayLink && !maps.Equal(got, b.new) && !maps.Equal(got, b.old) {
 			b.Fatalf("%s, with the outcome %v: %q", when, outcome, got.Differences(b.new))
 		}
 	}
-	whole("at first", b.killed && len(must(filepath.Glob(b.target+"/.braid-merging-*/*/record"))) > 0)
+	whole("at first", b.killed && len(must(filepath.Glob(b.target+"/.braid-merging-*/*/plan*"))) > 0)
 	must(0, Recover(b.Context(), b.root))
 	whole("after a restart", false)
 	outcome = b.copy(nil)
@@ -187,8 +235,16 @@ func checkpoint(text string, names ...string) filetree.Tree {
 	return t
 }
 
+// inMemory spares a test's thousands of syncs their disk.
+func inMemory(t *testing.T) {
+	if unix.Access("/dev/shm", unix.W_OK) == nil {
+		t.Setenv("TMPDIR", "/dev/shm")
+	}
+}
+
 // atEveryPoint tries a merge again and again, with the number of each of its operations in turn. try counts those.
 func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int)) {
+	inMemory(t)
 	for _, flags := range []bool{true, false} {
 		for at, more := 1, true; more && !t.Failed(); at++ {
 			more = false
@@ -204,13 +260,29 @@ func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int))
 func TestAMergeThatIsKilledAnywhereLeavesOneCheckpoint(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
 		b.killed = true
-		b.judge(b.commit(failing(count, at, forever, context.Canceled)))
+		b.judge(b.commit(b.watched(count, at, forever, context.Canceled)))
 	})
+}
+
+func TestARecoveryThatIsKilledAnywhereLeavesOneCheckpoint(t *testing.T) {
+	for _, moment := range []func(*bench) bool{
+		(*bench).showsNew,
+		func(b *bench) bool { return b.showsNew() && !b.isLink("run/a") },
+	} {
+		atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
+			b.killed = true
+			outcome := b.commit(once(func() bool { return moment(b) }, nil))
+			if c, err := newClaim(b.Context(), disk{b.root, &Watch{Fault: b.watched(count, at, forever, context.Canceled)}}, "run"); err == nil {
+				c.close()
+			}
+			b.judge(outcome)
+		})
+	}
 }
 
 func TestAMergeThatFailsOnceUndoesItself(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
-		outcome := b.commit(failing(count, at, 1, unix.EIO))
+		outcome := b.commit(b.watched(count, at, 1, unix.EIO))
 		if got := must(filetree.Read(b.target)); !maps.Equal(got, b.new) && (outcome == nil || !maps.Equal(got, b.old)) {
 			b.Errorf("with the outcome %v: %q", outcome, got.Differences(b.old))
 		}
@@ -304,15 +376,12 @@ func TestAFolderGetsItsFilesBackThoughAProgramWroteUnderItsNameAfterAKill(t *tes
 // On some network file systems a lock does not reach other machines, which then take a merge for one that was cut short.
 func TestAMergeStopsOnceAnotherMachineBeginsToUndoIt(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
-		backups := func() int {
-			return len(must(filepath.Glob(b.target + "/.braid-merging-*/*/old/a")))
-		}
 		outcome := b.commit(func() error {
 			if int(count.Add(1)) == at {
-				before := backups()
+				before := b.isLink("run/a")
 				b.killed = true                       // the other machine's undo is
 				stall := &Watch{Fault: func() error { // it gets as far as putting one file back
-					if backups() < before {
+					if before && !b.isLink("run/a") {
 						return context.Canceled
 					}
 					return nil

@@ -3,7 +3,6 @@ package parcel
 import (
 	"fmt"
 	"os"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -40,16 +39,10 @@ func TestAMergeBelowAFullDiskIsMadeAndFoundAgain(t *testing.T) {
 	must(0, b.root.WriteFile("filler", make([]byte, 64<<10), 0o600))
 	must(0, b.copy(nil))
 	must(0, b.copy(nil))
-	var killed atomic.Bool
-	if b.commit(func() error {
-		if _, err := b.root.Stat(b.to + "/a"); err != nil || killed.Load() {
-			killed.Store(true)
-			return unix.EIO
-		}
-		return nil
-	}) == nil {
-		t.Fatal("the merge was not cut short")
-	}
+	b.killOnceLinked(b.to + "/a")
 	must(0, Recover(t.Context(), b.root))
+	if b.isLink(b.to + "/a") {
+		t.Error("the merge was not found")
+	}
 	b.holds(b.to+"/a", "newa")
 }

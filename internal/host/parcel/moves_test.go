@@ -27,7 +27,7 @@ func newMovingBench(t *testing.T, seed uint64) (*bench, *filetree.Mover) {
 	b.root.Close()
 	b.target, b.to = world+"/"+filetree.Offered, filetree.Destination
 	b.root = must(os.OpenRoot(b.target))
-	if r.IntN(3) == 0 {
+	if b.noLinks = r.IntN(3) == 0; b.noLinks {
 		refusal := []error{unix.EPERM, unix.EIO}[seed%2] // rclone gives the second
 		linkat = func(int, string, int, string, int) error { return refusal }
 		t.Cleanup(func() { linkat = unix.Linkat })
@@ -37,7 +37,7 @@ func newMovingBench(t *testing.T, seed uint64) (*bench, *filetree.Mover) {
 
 func (b *bench) hasRecord() (found bool) {
 	filepath.WalkDir(filepath.Dir(b.target), func(name string, _ fs.DirEntry, _ error) error {
-		found = found || filepath.Base(name) == "record"
+		found = found || filepath.Base(name) == "record" || filepath.Base(name) == "plan"
 		return nil
 	})
 	return found
@@ -53,6 +53,14 @@ func TestDrawnMovesOfFoldersAndLinksLoseNothing(t *testing.T) {
 				defer func() { maxHeld = usual }()
 			}
 			b, _ := newMovingBench(t, seed)
+			if err := b.copy(nil); b.noLinks && strings.Contains(fmt.Sprint(err), "cannot be changed at one moment") {
+				b, mover := newMovingBench(t, seed)
+				if wrong := mover.Judge(b.copy(nil) == nil, true); wrong != nil {
+					t.Error(wrong)
+				}
+				return
+			}
+			b, _ = newMovingBench(t, seed)
 			must(0, b.commit(failing(operations, 0, 0, nil)))
 			b, mover := newMovingBench(t, seed)
 			span, many := int(operations.Load()), []int{0, 0, 1, 3, forever, forever}[r.IntN(6)]
@@ -97,7 +105,7 @@ func TestARestartFindsAMergeWhoseFoldersHaveMoved(t *testing.T) {
 		b.save("runs/7/run/a", "old")
 		must(0, b.root.Symlink("runs/7", "current"))
 		b.to = "current/run"
-		b.killOnceGone("runs/7/run/a")
+		b.killOnceLinked("runs/7/run/a")
 		must(0, b.root.Rename(moved, "aside"))
 		must(0, Recover(b.Context(), b.root))
 		b.holds(to+"/a", "old")
@@ -108,7 +116,7 @@ func TestARestartWarnsOfAMergeThatItCannotFind(t *testing.T) {
 	b := newBench(t, checkpoint("new", "a", "c"), filetree.Tree{}, true)
 	b.save("7/run/a", "old")
 	b.to = "7/run"
-	b.killOnceGone("7/run/a")
+	b.killOnceLinked("7/run/a")
 	must(0, os.Rename(b.target+"/7", t.TempDir()+"/7"))
 	if err := Recover(b.Context(), b.root); !strings.Contains(fmt.Sprint(err), "the folder that held 7/run has gone") {
 		t.Error(err)
@@ -122,7 +130,7 @@ func TestACopyThroughALinkWaitsForAMergeAroundIt(t *testing.T) {
 		later, outcome := newBench(t, filetree.Tree{"run": {Mode: 0o600, Data: "later"}}, filetree.Tree{}, true), make(chan error, 1)
 		later.root.Close()
 		later.root, later.to = b.root, "link/a"
-		must(0, b.commit(b.onceGone("run/a", func() error {
+		must(0, b.commit(b.onceLinked("run/a", func() error {
 			go func() { outcome <- later.copy(nil) }()
 			synctest.Wait()
 			return nil
@@ -134,8 +142,8 @@ func TestACopyThroughALinkWaitsForAMergeAroundIt(t *testing.T) {
 
 func TestALoneFilesNameIsNeverFree(t *testing.T) {
 	defer func() { linkat = unix.Linkat }()
-	for range 2 {
-		b := newBench(t, filetree.Tree{"run": {Mode: 0o600, Data: "new"}}, filetree.Tree{"run": {Mode: 0o600, Data: "old"}}, true)
+	for _, flags := range []bool{true, true, false} {
+		b := newBench(t, filetree.Tree{"run": {Mode: 0o600, Data: "new"}}, filetree.Tree{"run": {Mode: 0o600, Data: "old"}}, flags)
 		must(0, b.commit(func() error { return errorOf(b.root.Lstat("run")) }))
 		b.judge(nil)
 		linkat = func(int, string, int, string, int) error { return unix.EPERM } // as for another user's file

@@ -36,15 +36,39 @@ func (b *bench) holds(name, text string) {
 	}
 }
 
-// killOnceGone makes the copy, and kills it as soon as a file has left its name.
-func (b *bench) killOnceGone(name string) {
-	b.Helper()
-	if outcome := b.commit(func() error {
-		if _, err := b.root.Lstat(name); err != nil {
+func (b *bench) isLink(name string) bool {
+	text, _ := b.root.Readlink(name)
+	return strings.Contains(text, mergingPrefix)
+}
+
+// once returns a fault that acts as soon as a moment has come. With no act, it kills.
+func once(come func() bool, act func() error) func() error {
+	var mu sync.Mutex
+	var came bool
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		first := !came && come()
+		came = came || first
+		switch {
+		case came && act == nil:
 			return context.Canceled
+		case first:
+			return act()
 		}
 		return nil
-	}); !errors.Is(outcome, context.Canceled) {
+	}
+}
+
+// onceLinked acts as soon as a name has become a link.
+func (b *bench) onceLinked(name string, act func() error) func() error {
+	return once(func() bool { return b.isLink(name) }, act)
+}
+
+// killOnceLinked makes the copy, and kills it as soon as a name has become a link.
+func (b *bench) killOnceLinked(name string) {
+	b.Helper()
+	if outcome := b.commit(b.onceLinked(name, nil)); !errors.Is(outcome, context.Canceled) {
 		b.Fatal("it was not killed: ", outcome)
 	}
 }
@@ -87,16 +111,16 @@ func TestANewFolderThatIsTakenBackLeavesAnotherProgramsFile(t *testing.T) {
 func TestRecoveryLeavesALaterCheckpointAlone(t *testing.T) {
 	atEveryPoint(t, func(b *bench, count *atomic.Int64, at int) {
 		b.commit(failing(count, at, forever, context.Canceled))
-		before := must(filetree.Read(b.target))
+		isNew := b.read("after the kill")
 		b.save("run/a", "later")
 		warning := Recover(b.Context(), b.root)
 		b.holds("run/a", "later")
-		if _, there := before["run/sub/b"]; !there {
-			kept := must(fs.Glob(b.root.FS(), "run.braid-kept-*"))
-			if _, err := b.root.Lstat("run/sub/b"); err == nil || len(kept) != 1 || !strings.Contains(fmt.Sprint(warning), kept[0]) {
-				b.Fatalf("sub/b: %v; it kept %q, and said %v", err, kept, warning)
+		b.holds("run/sub/b", map[bool]string{false: "oldsub/b", true: "newsub/b"}[isNew])
+		for _, kept := range must(fs.Glob(b.root.FS(), "run.braid-kept-*")) {
+			if !isNew || !strings.Contains(fmt.Sprint(warning), kept) {
+				b.Errorf("it kept %q, and said %v", kept, warning)
 			}
-			b.holds(kept[0]+"/sub/b", "oldsub/b")
+			b.holds(kept+"/sub/b", "oldsub/b")
 		}
 	})
 }
@@ -150,7 +174,7 @@ func TestRecoveryFindsAMergeBelowAFolderThatItMayNotWrite(t *testing.T) {
 	defer unix.Setfsuid(os.Geteuid())
 	must(0, b.root.Mkdir(b.to, 0o700))
 	must(0, b.root.WriteFile("team/run/a", []byte("old"), 0o600))
-	b.killOnceGone("team/run/a")
+	b.killOnceLinked("team/run/a")
 	must(0, Recover(b.Context(), b.root))
 	if got, err := b.root.ReadFile("team/run/a"); string(got) != "old" {
 		t.Errorf("it holds %q: %v", got, err)
@@ -175,7 +199,7 @@ func TestAReplacedFileThatIsStillOpenFailsNoCopy(t *testing.T) {
 	b := newBench(t, checkpoint("new", "a", "c"), checkpoint("old", "a"), false)
 	for range 2 {
 		must(0, b.copy(func() error { // NFS keeps it in its folder, under another name
-			for _, old := range must(filepath.Glob(b.target + "/.braid-*/*/old")) {
+			for _, old := range must(filepath.Glob(b.target + "/.braid-*/*/view/old")) {
 				must(0, os.WriteFile(old+"/.nfs0001", nil, 0o600))
 			}
 			return nil
@@ -185,20 +209,20 @@ func TestAReplacedFileThatIsStillOpenFailsNoCopy(t *testing.T) {
 }
 
 func TestAKilledMergeLeavesAllTheFilesEvenBeforeRecovery(t *testing.T) {
-	known.Issue(t, "folder-lacks-files-until-recovery", `run/a. holds "", .*no such file`)
 	b := newBench(t, checkpoint("new", "a", "c"), checkpoint("old", "a"), true)
-	b.killOnceGone("run/a")
+	b.killOnceLinked("run/a")
 	b.holds("run/a", "olda")
 }
 
-// failAfterANewcomer has a file take a name just before the call that gives that to the copy's, which then fails.
-func failAfterANewcomer(t *testing.T, links bool) {
-	b := newBench(t, checkpoint("new", "a", "c"), checkpoint("old", "a"), false)
-	defer func() { linkat, replace = unix.Linkat, unix.Renameat }()
-	var saved, failed atomic.Bool
+// failAfterANewcomer has a file take a name just before the call that gives that to the copy's link. The copy then fails.
+func failAfterANewcomer(t *testing.T, name string, flags bool) {
+	b := newBench(t, checkpoint("new", "a", "c", "d"), checkpoint("old", "a"), flags)
+	exchange := renameat2
+	defer func() { linkat, replace, renameat2 = unix.Linkat, unix.Renameat, exchange }()
+	var saved atomic.Bool
 	intrude := func(to string) {
-		if to == "c" && !saved.Swap(true) {
-			b.save("run/c", "other")
+		if to == name && !saved.Swap(true) {
+			b.save("run/"+name, "other")
 		}
 	}
 	replace = func(source int, from string, target int, to string) error {
@@ -206,26 +230,28 @@ func failAfterANewcomer(t *testing.T, links bool) {
 		return unix.Renameat(source, from, target, to)
 	}
 	linkat = func(source int, from string, target int, to string, flags int) error {
-		if !links {
-			return unix.EPERM
-		}
 		intrude(to)
 		return unix.Linkat(source, from, target, to, flags)
 	}
-	b.commit(func() error {
-		if text, _ := b.root.ReadFile("run/c"); string(text) == "newc" && !failed.Swap(true) {
-			return unix.EIO
+	if flags {
+		renameat2 = func(source int, from string, target int, to string, flags uint) error {
+			intrude(to)
+			return exchange(source, from, target, to, flags)
 		}
-		return nil
-	})
-	b.holds("run/c", "other")
+	}
+	b.commit(b.onceLinked("run/d", func() error { return unix.EIO }))
+	b.holds("run/"+name, "other")
 }
 
-func TestOnNFSAFileThatAppearsAtTheLastMomentIsGivenBack(t *testing.T) { failAfterANewcomer(t, true) }
+func TestAFileThatAppearsAtTheLastMomentIsGivenBack(t *testing.T) {
+	failAfterANewcomer(t, "a", true)
+	failAfterANewcomer(t, "c", true)
+	failAfterANewcomer(t, "c", false)
+}
 
-func TestWithNoHardLinksAFileThatAppearsAtTheLastMomentIsGivenBack(t *testing.T) {
-	known.Issue(t, "nfs-rename-replaces-a-newcomer", "run/c. holds")
-	failAfterANewcomer(t, false)
+func TestWithNoExchangeAFileThatReplacesOneAtTheLastMomentIsGivenBack(t *testing.T) {
+	known.Issue(t, "nfs-rename-replaces-a-newcomer", "run/a. holds")
+	failAfterANewcomer(t, "a", false)
 }
 
 // Another program saves files, under the copy's names too, during a merge, after its kill, and during recoveries that are killed in turn.
@@ -274,7 +300,7 @@ func TestDrawnMergesLoseNothingOfAnotherProgram(t *testing.T) {
 			said += fmt.Sprint(Recover(t.Context(), b.root))
 
 			got, kept := must(filetree.Read(b.target)), map[string]bool{}
-			var olds, news, missing []string
+			var olds, news []string
 			for name, n := range got {
 				if top, _, _ := strings.Cut(name, "/"); top != "run" {
 					kept[n.Data] = true
@@ -292,17 +318,15 @@ func TestDrawnMergesLoseNothingOfAnotherProgram(t *testing.T) {
 					news = append(news, name)
 				case got[name] == old[name]:
 					olds = append(olds, name)
-				case kept[old[name].Data]:
-					missing = append(missing, name)
 				default:
 					t.Errorf("the old %q is lost", name)
 				}
 			}
-			if (outcome == nil || news != nil) && (olds != nil || missing != nil) {
-				t.Errorf("with the outcome %v, %q are new, %q old and %q missing", outcome, news, olds, missing)
+			if (outcome == nil || news != nil) && olds != nil {
+				t.Errorf("with the outcome %v, %q are new and %q old", outcome, news, olds)
 			}
 			for name, text := range saved {
-				replaced := got[name] == b.new[name] && olds == nil && missing == nil
+				replaced := got[name] == b.new[name] && olds == nil
 				if !mayBeReplaced[name] || !(replaced || kept[text]) {
 					b.holds(name, text)
 				}

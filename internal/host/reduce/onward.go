@@ -1,0 +1,89 @@
+package reduce
+
+import (
+	"math"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A slice gets its trees most of a second before its result is spread, and by then a link
+// may have shrunk. A sum must keep to its tree, because its parent waits for it. But a result
+// is the same bits from anyone, and costs one chunk for each member whichever way it goes.
+// So a result names the members that its receiver is to pass it on to, and each holder
+// divides those among its next hops afresh. Every member is named to just one holder.
+
+// These are in seconds.
+const (
+	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to the whole step, and all sites
+	// would turn to the one that the table shows free, so the toll is high. But a holder knows for itself when its own link is idle.
+	usualToll, idleToll = 0.6, 0.05
+	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
+	unknownWait = 1.0
+)
+
+// divide returns, for each next hop of a result that this member holds, the members that get it that way.
+// It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
+func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+	j, n := o.attempt.job, len(o.attempt.job.sites)
+	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
+	toll, slow := j.toll(sl), o.slowMember()
+	var arrival [mesh.MaxSites]float64
+	var parent, hop [mesh.MaxSites]int
+	for rank := range n {
+		arrival[rank], parent[rank] = math.Inf(1), j.rank
+	}
+	arrival[j.rank] = 0
+	for newest := j.rank; others != 0; {
+		soonest, draining := -1, j.host.access.Table[j.sites[newest]].Draining()
+		for rank := range n {
+			if !others.Has(mesh.Site(rank)) {
+				continue
+			}
+			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
+			switch {
+			case planned:
+			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
+				at += idleToll
+			default:
+				at += toll + draining
+			}
+			if at < arrival[rank] && (planned || newest != slow) {
+				arrival[rank], parent[rank] = at, newest
+			}
+			if soonest < 0 || arrival[rank] < arrival[soonest] {
+				soonest = rank
+			}
+		}
+		newest, others = soonest, others&^mesh.SetOf(mesh.Site(soonest))
+		hop[newest] = newest
+		if parent[newest] != j.rank {
+			hop[newest] = hop[parent[newest]]
+		}
+		onward[hop[newest]] = onward[hop[newest]].With(mesh.Site(newest))
+	}
+	return onward
+}
+
+// toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
+// So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
+func (j *Job) toll(sl *slice) float64 {
+	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
+		return math.Inf(1)
+	}
+	return usualToll
+}
+
+// crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
+func (j *Job) crossing(ready float64, from, to int) float64 {
+	table, a, b := j.host.access.Table, j.sites[from], j.sites[to]
+	l := &table[a].Links[b]
+	if !table.Up(a, b) || l.Capacity == 0 {
+		return ready + unknownWait
+	}
+	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
+	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll { // most of that is not ready, and this chunk is
+		backlog = j.host.sender.Wait(b).Seconds()
+	}
+	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
+}

@@ -1,0 +1,288 @@
+package reduce
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/schedule"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// slice is one piece of an operation, at one member.
+type slice struct {
+	owner        int // the rank that must be its root, or anyRoot
+	offset, size int
+	source       int          // where it is in its owner's input, unless it is summed
+	only         mesh.SiteSet // the one rank that gets its result; empty if all do
+
+	trees    *schedule.Trees // nil until assigned
+	modes    modes
+	priority int64
+	perHop   time.Duration // see Attempt.headStart
+	onward   mesh.SiteSet  // this member, and those that it is to pass the result on to
+	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
+	partials []arrival     // by sender, until summed
+	result   *arrival      // if it came before the trees
+	// Its tasks have been made, and so will not be again.
+	summed, finished bool
+}
+
+func (sl *slice) isFor(rank int) bool { return sl.only == 0 || sl.only.Has(mesh.Site(rank)) }
+
+// arrival is a chunk that has come.
+type arrival struct {
+	from  int
+	trees uint32
+	ranks mesh.SiteSet
+	body  []byte
+	frame *wire.Frame
+}
+
+func (m *Message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.Body, m.Frame} }
+
+func (sl *slice) release() {
+	for _, in := range sl.partials {
+		in.frame.Release()
+	}
+	if sl.result != nil {
+		sl.result.frame.Release()
+	}
+	sl.partials, sl.result = nil, nil
+}
+
+// spreadLater orders a link's queue: sums go before results, and then the oldest
+// slice first. The last chunks of a step are then those with least way to go.
+// It is finite so that a long step's results do not wait for all its sums.
+const spreadLater = time.Second
+
+// unreadyWeight is what a chunk of a planned tree counts for in its link's backlog while it waits for others. The plan evens out
+// the backlogs. At full weight, a link that is idle for want of inputs would look as busy as the one whose queue holds them.
+const unreadyWeight = 0.6
+
+// takeChunk puts a partial sum or a result in its slot, unless that has been filled.
+func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {
+	sl := &o.slices[m.slice]
+	switch {
+	case len(m.Body) > codec.MaxHead+sl.size, m.Kind == kindPartial && !o.spec.reduces(),
+		m.Kind == kindResult && !(o.spec.spreads() && sl.isFor(o.attempt.job.rank)):
+		return transport.Invalid
+	case m.Kind == kindResult && (sl.finished || sl.result != nil):
+		return transport.Repeated
+	case m.Kind == kindResult:
+		sl.result = new(m.arrival())
+	case sl.summed || (sl.partials != nil && sl.partials[m.from].frame != nil):
+		return transport.Repeated
+	default:
+		if sl.partials == nil {
+			sl.partials = make([]arrival, len(o.attempt.job.sites))
+		}
+		sl.partials[m.from] = m.arrival()
+	}
+	o.advance(now, int(m.slice))
+	return transport.Kept
+}
+
+// setTrees gives a slice its trees, and counts the chunks that this member now owes.
+func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
+	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
+	sl.trees, sl.modes, sl.priority = t, how, j.host.age(now)+int64(o.deferral(now, sl))
+	sl.onward = cmp.Or(sl.only, mesh.Below(len(j.sites))) // unless the result comes from another
+	sl.expected = j.travelling(sl.size)
+	if how.spread == transport.Edge {
+		sl.expected = int(math.Ceil(unreadyWeight * float64(sl.expected)))
+	}
+	a.treeless -= o.spec.work(sl.size)
+	sl.perHop = a.headStart(now, how)
+	if o.spec.reduces() && t.Root != j.rank {
+		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
+	}
+	for rank, site := range j.sites {
+		if o.spec.spreads() && sl.isFor(rank) && t.SpreadsTo(j.rank, rank) {
+			*a.backlog(site, how.spread) += uint64(sl.expected)
+		}
+	}
+	if !o.spec.reduces() && t.Root == j.rank {
+		o.originate(now, i)
+	}
+	if o.addedEverywhere() {
+		task := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendToAll)
+		task.read(sl.offset, sl.size)
+		task.queue()
+	}
+	o.advance(now, i)
+}
+
+// result returns where in dst a slice's result belongs.
+func (o *Op) result(i int) (offset int, result []byte) {
+	j, sl := o.attempt.job, &o.slices[i]
+	offset = sl.offset
+	if !o.spec.spreads() {
+		offset -= o.spec.part(j.rank, len(j.sites))
+	}
+	return offset, o.dst[offset:][:sl.size]
+}
+
+// originate spreads a slice of this member's own input.
+func (o *Op) originate(now time.Time, i int) {
+	sl, t := &o.slices[i], o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
+	sl.finished = true
+	if sl.isFor(o.attempt.job.rank) {
+		_, t.dst = o.result(i)
+	}
+	t.read(sl.source, sl.size)
+	t.queue()
+}
+
+// advance does whatever a slice now has the parts for.
+func (o *Op) advance(now time.Time, i int) {
+	sl := &o.slices[i]
+	if sl.trees == nil {
+		return
+	}
+	if o.spec.reduces() && !sl.summed {
+		o.sum(now, i)
+	}
+	if in := sl.result; in != nil {
+		sl.result = nil
+		o.takeResult(now, i, in)
+	}
+}
+
+// takeResult has a result decoded into dst and passed on. It takes over the frame.
+func (o *Op) takeResult(now time.Time, i int, in *arrival) {
+	j, sl := o.attempt.job, &o.slices[i]
+	strangers := in.ranks &^ sl.onward
+	if in.trees != sl.trees.Hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
+		o.broken(now, in.from, i, "a result came by another tree")
+		in.frame.Release()
+		return
+	}
+	sl.finished, sl.onward = true, in.ranks
+	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
+	_, t.dst = o.result(i)
+	t.inputs = append(t.inputs, *in)
+	t.queue()
+}
+
+// sum has this member's input added to its children's, once they have all come. The
+// order is always that of the ranks, whatever the order of arrival.
+func (o *Op) sum(now time.Time, i int) {
+	j, sl := o.attempt.job, &o.slices[i]
+	var room [mesh.MaxSites]int
+	children, ranks, ready := o.children(now, i, room[:0])
+	if !ready {
+		return
+	}
+	sl.summed = true
+	atRoot := sl.trees.Root == j.rank
+	if atRoot && ranks != mesh.Below(len(j.sites)) {
+		o.broken(now, j.rank, i, "the sum lacks an input")
+		return
+	}
+	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
+	t.ranks = ranks
+	t.read(sl.offset, sl.size)
+	t.residual, t.nextResidual = o.residual.of(i)
+	for _, child := range children {
+		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
+		if child < j.rank {
+			t.sum.OwnAt++
+		}
+	}
+	sl.partials = nil
+	o.weigh(t, atRoot)
+	if atRoot {
+		o.makeTotal(t, i)
+	}
+	t.queue()
+}
+
+// makeTotal has a slice's last sum divided into dst.
+func (o *Op) makeTotal(t *Task, i int) {
+	o.slices[i].finished = true
+	_, t.dst = o.result(i)
+	t.run, t.divisor = (*Task).addToKeep, 1
+	if o.spec.spreads() && !o.addedEverywhere() {
+		t.run = (*Task).addTotal
+	}
+	if o.spec.Average {
+		t.divisor = o.attempt.job.weights.total
+	}
+}
+
+// children appends this member's children in a slice's tree, if all their partial
+// sums have come, and returns whose inputs the sum will then hold.
+func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
+	j, sl := o.attempt.job, &o.slices[i]
+	ranks = mesh.SetOf(mesh.Site(j.rank))
+	for rank := range j.sites {
+		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
+		if sl.partials == nil || sl.partials[rank].frame == nil {
+			if child {
+				return nil, 0, false
+			}
+			continue
+		}
+		m := &sl.partials[rank]
+		if !child || m.trees != sl.trees.Hash || m.ranks&ranks != 0 {
+			o.broken(now, rank, i, "a partial sum came by another tree")
+			return nil, 0, false
+		}
+		children, ranks = append(children, rank), ranks|m.ranks
+	}
+	return children, ranks, true
+}
+
+// spread passes on a result that is now in dst, if others are to have it.
+func (o *Op) spread(now time.Time, i int, out *parcel) {
+	if o.spec.spreads() && !o.addedEverywhere() {
+		o.passOn(now, i, out)
+	}
+	if o.slices[i].isFor(o.attempt.job.rank) {
+		o.recordResult(now, i, out.Hash)
+	}
+}
+
+func (o *Op) passOn(now time.Time, i int, out *parcel) {
+	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
+	j.shrinkage.note(sl.size, out.size())
+	onward, down := o.divide(sl), o.chunk(kindResult, i)
+	for rank, site := range j.sites {
+		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
+			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+		}
+		if onward[rank] != 0 {
+			down.ranks = onward[rank]
+			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
+			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
+			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
+				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
+				a.unheard += sent.work
+			}
+		}
+	}
+}
+
+func (o *Op) chunk(kind uint8, i int) Message {
+	m := o.message(kind, i)
+	m.trees = o.slices[i].trees.Hash
+	return m
+}
+
+// sendingUp is sending for a rank's partial sum.
+func (sl *slice) sendingUp(rank int) transport.Message {
+	t := sl.trees
+	return sl.sending(sl.modes.reduce, -sl.perHop*time.Duration(t.HopsUp(rank)-1+t.HopsDown(t.Root)))
+}
+
+// sending says how to carry a chunk of the slice that yields to others for a time.
+func (sl *slice) sending(mode transport.Mode, yield time.Duration) transport.Message {
+	if sl.size == 0 {
+		return transport.Message{Class: wire.Control}
+	}
+	return transport.Message{Class: wire.Collective, Mode: mode, Priority: sl.priority + int64(yield)}
+}

@@ -48,7 +48,7 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	if out.Class != wire.Control {
 		out.Topic, out.Flow = m.topic(), m.Job
 	}
-	head := m.AppendHead(out.head[:0], a.job.host.sender.Protocol(out.To))
+	head := m.AppendHead(out.head[:0])
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)
 	a.owner.Sent(out.size)
 	a.job.host.sender.Send(now, &out.Message)

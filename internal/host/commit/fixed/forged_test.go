@@ -2,27 +2,14 @@ package fixed
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/committest"
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
-
-// asCarried returns a copy of a message, with no secret if either end speaks protocol 2.
-func asCarried(b []byte, from, to mesh.Host, older []mesh.Host) []byte {
-	if slices.Contains(older, from) || slices.Contains(older, to) {
-		if m, err := decode(b); err == nil {
-			m.postscript = commit.Postscript{}
-			return encode(m)
-		}
-	}
-	return slices.Clone(b)
-}
 
 // doubting has the last site vote and be cut off, and the others abort.
 func doubting(w *world) (other, heir *node) {
@@ -45,24 +32,6 @@ func TestARelayThatForgesAWillCannotSplitAnOutcome(t *testing.T) {
 	}
 }
 
-func TestAWillIsReadWhicheverHostsSpeakProtocol2(t *testing.T) {
-	for older := range mesh.SiteSet(8) {
-		w := newWorld(t, 1, 1, 1, 1)
-		for _, position := range older.Sites() {
-			w.older = append(w.older, w.hosts[position][0])
-		}
-		w.each(w.start)
-		w.await("the first view", time.Second, inView)
-		other, heir := doubting(w)
-		for _, will := range other.Wills() {
-			heir.Inherit(w.now, will)
-		}
-		if !knows(0)(heir) {
-			t.Errorf("with older hosts at %v, it is still in doubt", older.Sites())
-		}
-	}
-}
-
 // forger is every relay of a storm. It has all that hosts have ever sent to one.
 type forger struct {
 	*storm
@@ -71,12 +40,12 @@ type forger struct {
 
 // madeUp returns a successor of a view, in which a node's open step has committed.
 func (f *forger) madeUp(v panel.View) panel.View {
-	s, _ := wire.Decode[stored](v.State)
-	trailer := v.State[min(len(wire.Append(nil, wire.Oldest, s)), len(v.State)):]
+	s, _ := wire.DecodeStored[stored](v.State)
+	trailer := v.State[min(len(wire.AppendStored(nil, wire.Format2, s)), len(v.State)):]
 	if n := f.nodes[f.rand.IntN(len(f.nodes))]; n.Member != nil && n.hasJoined {
 		v, s = n.views.Present, stored{n.view, n.ledger.Committed()}
 	}
-	v.Number, v.State = v.Number+1, append(wire.Append(nil, wire.Oldest, s), trailer...)
+	v.Number, v.State = v.Number+1, append(wire.AppendStored(nil, wire.Format2, s), trailer...)
 	return v
 }
 
@@ -127,5 +96,16 @@ func TestRandomFaultsAmidForgeries(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestATrueWillEndsTheDoubtThatAForgedOneLeaves(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	other, heir := doubting(w)
+	for _, will := range other.Wills() {
+		heir.Inherit(w.now, will)
+	}
+	if !knows(0)(heir) {
+		t.Error("it is still in doubt")
 	}
 }

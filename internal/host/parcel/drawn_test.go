@@ -137,7 +137,8 @@ func (b *bench) read(when string) (isNew bool) {
 	} else if data, err := b.root.ReadFile("run"); err == nil {
 		got["run"] = string(data)
 	}
-	if isNew = maps.Equal(got, opened(b.new)); !isNew && !maps.Equal(got, opened(b.old)) {
+	isNew = maps.Equal(got, opened(b.new))
+	if !isNew && !maps.Equal(got, opened(b.old)) {
 		b.Errorf("%s, a reader got %.20q", when, got)
 	}
 	return isNew

@@ -284,7 +284,8 @@ func (m *merge) divert(c change) error {
 	return m.at(c.Path, func(in disk, name string) (err error) {
 		for range displaceTries {
 			var there fs.FileInfo
-			switch there, err = m.showOld(c, in, name); {
+			there, err = m.showOld(c, in, name)
+			switch {
 			case errors.Is(err, errNoLink): // another user's file goes straight to where the link leads
 				err = m.swapLink(c, m.viewed, oldSide.of(c), in, name, exchange)
 			case err == nil && there == nil:

@@ -27,7 +27,8 @@ func newMovingBench(t *testing.T, seed uint64) (*bench, *filetree.Mover) {
 	b.root.Close()
 	b.target, b.to = world+"/"+filetree.Offered, filetree.Destination
 	b.root = must(os.OpenRoot(b.target))
-	if b.noLinks = r.IntN(3) == 0; b.noLinks {
+	b.noLinks = r.IntN(3) == 0
+	if b.noLinks {
 		refusal := []error{unix.EPERM, unix.EIO}[seed%2] // rclone gives the second
 		linkat = func(int, string, int, string, int) error { return refusal }
 		t.Cleanup(func() { linkat = unix.Linkat })

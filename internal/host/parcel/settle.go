@@ -312,7 +312,8 @@ func (m *merge) keepLoser(v verdict) error {
 	for i := len(m.changes) - 1; i >= 0 && err == nil; i-- {
 		if c := m.changes[i]; c.IsDir && c.Old == 0 {
 			var there fs.FileInfo
-			if there, err = m.occupant(c.Path); identity(there) == c.New {
+			there, err = m.occupant(c.Path)
+			if identity(there) == c.New {
 				err = ifThere(m.at(c.Path, disk.removeIfEmpty))
 			}
 		}
@@ -349,7 +350,7 @@ func (m *merge) isAstray(c change) (bool, error) {
 	if info == nil || err != nil {
 		return false, err
 	}
-	others := uint64(info.Sys().(*syscall.Stat_t).Nlink) - 1 //nolint:unconvert // its type depends on the processor
+	others := uint64(info.Sys().(*syscall.Stat_t).Nlink) - 1
 	for _, own := range []held{{in: m.disk, name: m.slot(outSlot, c)}, {in: m.viewed, name: oldSide.of(c)}} {
 		if others == 0 || own.in.root == nil {
 			break
@@ -368,7 +369,8 @@ func (m *merge) removeView() error {
 	astray := map[string]bool{}
 	var example string
 	if err := m.eachFile(func(c change) (err error) {
-		if astray[c.Path], err = m.isAstray(c); astray[c.Path] {
+		astray[c.Path], err = m.isAstray(c)
+		if astray[c.Path] {
 			example = c.Path
 		}
 		return err

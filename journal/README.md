@@ -41,6 +41,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
 - [verified-copies.md](verified-copies.md): copies trust neither names, times nor the cache
+- [merging-through-links.md](merging-through-links.md): one rename turns all of a folder's names from the old files to the new
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
 
 **The sum**
@@ -96,6 +97,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [site-ids.md](site-ids.md): a site keeps its number for good, so a cluster can change while it runs
 - [check-of-operating.md](check-of-operating.md): the leads on operating, and the threat model's claims, on real processes
 - [upgrades.md](upgrades.md): one encoding that can grow
+- [one-protocol.md](one-protocol.md): why a build speaks one protocol, and what disks keep
 - [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
 - [watching.md](watching.md): all that operators see comes from the table and the plan
 - [diagnoses.md](diagnoses.md): whichever node finds a trouble names the machine or setting at fault

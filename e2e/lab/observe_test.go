@@ -117,13 +117,14 @@ func TestThePageNamesEachFault(t *testing.T) {
 		named = append(named, c.says)
 	}
 	l.awaitSteps(1)
+	eventually(t, "a step is explained", func() bool { return l.state().Why != nil })
 	browser := browse(t, l.page)
 	page, err := exec.Command(browser[0], browser[1:]...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
 	// The trees are drawn last, so no part failed.
-	mustContain(t, string(page), append(named, "held back by", " ms · ", "The best ring is")...)
+	mustContain(t, string(page), append(named, "held back by", "Hosts that held their results, over time", " ms · ", "The best ring is")...)
 	l.finish("relay/b/0", "relay/b/1", "controller")
 }
 

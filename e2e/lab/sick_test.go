@@ -57,6 +57,10 @@ func TestASlowHostIsNamedAndHoldsStepsBack(t *testing.T) {
 	eventually(t, "it holds a step back", func() bool {
 		return slices.ContainsFunc(l.state().Steps, func(s watch.Step) bool { return s.HeldBy == "host b/1" })
 	})
+	eventually(t, "braid why names it, from another site", func() bool {
+		text, _ := l.braidOn("c", "why")
+		return strings.Contains(text, "Why: host b/1 had a slow network") && strings.Contains(text, "held its whole result")
+	})
 	l.do(t, "undo", fault)
 	l.awaitNoProblem()
 	l.blamedOnly("host b/1")

@@ -30,11 +30,13 @@ func servePage(c *cluster.Cluster, addr string, observer *watch.Observer, displa
 	ctx, cancel := context.WithCancel(context.Background())
 	var observing sync.WaitGroup
 	observing.Go(func() { observer.Run(ctx, watcher.Look) })
+	stopExplaining := observer.Explain(ctx, func() *watch.Watcher { return watcher })
 	stopServing := admin.ServeOn(listener, addr, observer.Page())
 	display.line("watch it at http://%s/", listener.Addr())
 	return func() {
 		stopServing()
 		cancel()
+		stopExplaining()
 		observing.Wait()
 		watcher.Close()
 	}, nil

@@ -21,7 +21,7 @@ func (j *Job) title() string { return mesh.Abridge(j.cfg.Name, mesh.MaxJobName) 
 // traced describes a step that is decided, or else will never be here.
 func (s *Step) traced(recorder *trace.Recorder) *trace.Step {
 	j, w, clock := s.job, s.stopwatch, recorder.Clock
-	t := &trace.Step{Number: s.number, Members: s.members, Outcome: trace.Unknown, Waits: w.total, Floor: w.Floor,
+	t := &trace.Step{Number: s.number, Members: s.members, Outcome: trace.Unknown, Waits: w.total,
 		Began: clock(w.Began), Entered: clock(w.Entered), Sealed: clock(w.sealed), Voted: clock(w.voted), Ended: clock(w.Ended),
 		Operations: w.Operations, InputBytes: w.InputBytes, SentBytes: w.SentBytes, ReceivedBytes: w.ReceivedBytes}
 	if !w.held.Before(w.Entered) {

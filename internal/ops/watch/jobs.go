@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -20,6 +21,8 @@ type Job struct {
 	Aborts   uint64   `json:"aborts"` // since the reporter joined
 	Bytes    uint64   `json:"bytes"`  // of one site's inputs to the last commit, if its hosts have equal parts
 	Steps    []Step   `json:"steps"`  // the last few, oldest first
+
+	name string // as it was given
 }
 
 // Wait is whom a job has been waiting for, for a second or more.
@@ -37,13 +40,14 @@ type Step struct {
 	Began   time.Time `json:"began"`   // its sync time
 	SyncS   float64   `json:"sync_s"`  // from that host's last operation until the outcome
 	FloorS  float64   `json:"floor_s"` // an estimate of the least that the links allowed; 0 if unknown
-	// HeldBy is the site or link that came last. An Observer may find a machine or another link behind that.
+	// HeldBy is the site that an abort blames. Of another step it is what braid why blames, once that has been asked, and Why is its verdict.
 	HeldBy string   `json:"held_by"`
+	Why    string   `json:"why,omitempty"`
 	During []string `json:"during"` // the incidents that overlapped it; only an Observer knows any
 
 	job   uint32
-	sites mesh.SiteSet
-	last  mesh.Awaited
+	name  string // the job's, as it was given
+	asked bool   // about, by an Observer
 	ended time.Time
 }
 
@@ -79,7 +83,7 @@ func (s Sight) jobs() []Job {
 
 func (s Sight) job(r report) Job {
 	job := Job{Name: mesh.Printable(r.Name), Members: s.Names(r.Members.Sites()), Reporter: fmt.Sprintf("%s/%d", s.name(r.site), r.Host),
-		State: r.Phase.String(), Commits: r.Commits, Aborts: r.Aborts, Bytes: r.Bytes, Steps: []Step{}}
+		State: r.Phase.String(), Commits: r.Commits, Aborts: r.Aborts, Bytes: r.Bytes, Steps: []Step{}, name: r.Name}
 	if r.Wait.Seconds > 0 {
 		job.Waits = &Wait{s.name(r.Wait.Site), r.Wait.Reason, int(r.Wait.Seconds)}
 	}
@@ -87,23 +91,14 @@ func (s Sight) job(r report) Job {
 		ended := time.UnixMilli(int64(step.EndedMillis))
 		job.Steps = append(job.Steps, Step{Job: job.Name, Number: step.Number, Outcome: cmp.Or(step.Outcome, "committed"),
 			Began: ended.Add(-step.Sync()), SyncS: step.Sync().Seconds(), FloorS: float64(step.FloorMillis) / 1e3,
-			HeldBy: s.heldBy(step.Last, r.site), During: []string{}, job: r.ID, sites: r.Members, last: step.Last, ended: ended})
+			HeldBy: s.blamed(step), During: []string{}, job: r.ID, name: r.Name, ended: ended})
 	}
 	return job
 }
 
-func (s Sight) heldBy(last mesh.Awaited, reporter mesh.Site) string {
-	switch last.For {
-	case mesh.NeedStart:
-		return s.name(last.Site) + ", which began last"
-	case mesh.NeedData:
-		return s.linkName(last.Site, reporter)
-	case mesh.NeedDecision:
-		return "the commit"
-	case mesh.NeedAnswer, mesh.NeedVote:
-		return s.name(last.Site)
+func (s Sight) blamed(step mesh.StepStatus) string {
+	if !strings.HasPrefix(step.Outcome, "aborted") {
+		return ""
 	}
-	return ""
+	return s.name(step.Last.Site)
 }
-
-func (s Sight) linkName(from, to mesh.Site) string { return s.name(from) + " → " + s.name(to) }

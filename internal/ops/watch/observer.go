@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -45,7 +46,8 @@ type Observer struct {
 	traffic   []float64
 	sampled   time.Time
 	steps     []Step
-	spells    spells
+	viewed    time.Time // when the page last asked
+	headline  *why.Report
 	checked   int
 }
 
@@ -161,6 +163,7 @@ func (o *Observer) Snapshot() (Snapshot, bool) {
 	}
 	snap := o.sight.Snapshot()
 	snap.Incidents, snap.Traffic, snap.Checked = slices.Clone(o.incidents), slices.Clone(o.traffic), o.checked
+	snap.Why = o.headline
 	for _, step := range o.steps {
 		snap.Steps = append(snap.Steps, o.withIncidents(step))
 	}

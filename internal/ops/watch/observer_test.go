@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/access"
-	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -104,52 +104,31 @@ func (sc *scene) ended(number uint64, sync time.Duration, last mesh.Awaited) fun
 	}
 }
 
-var dataFromC = mesh.Awaited{Site: 2, For: mesh.NeedData}
-
-func heldBy(snap Snapshot) (names []string) {
-	for _, step := range snap.Steps {
-		names = append(names, step.HeldBy)
-	}
-	return names
-}
-
-func TestStepsAreKeptAsTheyWereReportedAndBlamed(t *testing.T) {
-	backlogs := func(s *Sight) { s.Table[1].Work.To[2].Tree, s.Table[2].Work.To[1].Tree = 1e6, 1e6 }
+func TestStepsAreKeptAsTheyWereReportedAndBlamedOnlyByTheirRecords(t *testing.T) {
 	sc := newScene()
-	for number, need := range []mesh.Need{mesh.NeedVote, mesh.NeedStart, mesh.NeedAnswer, mesh.NeedData} {
-		sc.play(2*time.Second, backlogs)
-		sc.play(time.Second, sc.ended(uint64(number), 2*time.Second, mesh.Awaited{Site: 2, For: need}))
+	for number := range uint64(3) {
+		sc.play(time.Second, sc.ended(number, time.Duration(1+number)*time.Second, mesh.Awaited{Site: 2, For: mesh.NeedVote}))
 	}
 	snap := sc.play(time.Second, calm)
-	if got := heldBy(snap); !slices.Equal(got, []string{"b → c", "c, which began last", "c", "c → a"}) {
-		t.Fatalf("held back by %q", got)
-	}
-	if got := snap.Steps[3]; got.Job != "run" || got.Number != 3 || got.Outcome != "committed" || got.SyncS != 2 || got.FloorS != 1 {
+	if got := snap.Steps[1]; got.Job != "run" || got.Number != 1 || got.Outcome != "committed" || got.SyncS != 2 || got.FloorS != 1 || got.HeldBy != "" {
 		t.Errorf("got %+v", got)
 	}
-}
-
-func TestAMachineCanHoldAStepBack(t *testing.T) {
-	shunned := func(s *Sight) { s.Table[1].Sick = []uint8{4} }
-	named := func(s *Sight) {
-		shunned(s)
-		s.Table[1].Work.Diagnoses = []mesh.Diagnosis{{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(1, 4)}}
+	if _, due := sc.nextChoice(sc.now); due {
+		t.Error("the nodes are asked though nobody views the page")
 	}
-	sc := newScene()
-	sc.play(time.Second, calm)
-	sc.play(time.Second, shunned)
-	sc.play(access.BusyPeriod, sc.ended(0, 2*time.Second, dataFromC))
-	sc.play(2*time.Second, shunned)
-
-	sc.play(3*time.Second, named) // by now it carries nothing
-	sc.play(time.Second, sc.ended(1, time.Second, dataFromC))
-
-	for _, site := range []int{1, 2} { // the first is outside the job
-		sc.play(time.Second, func(s *Sight) { s.Table[site].Work.Lags = []mesh.Lag{{Wait: time.Second}} })
-		sc.play(time.Second, sc.ended(uint64(1+site), time.Second, dataFromC))
+	sc.viewed = sc.now
+	choice, due := sc.nextChoice(sc.now)
+	if !due || choice.Job != "run" || !slices.Equal(choice.Steps(0, 9), []uint64{0, 1, 2}) {
+		t.Fatalf("it would ask for %+v", choice)
 	}
-	if got := heldBy(sc.play(time.Second, calm)); !slices.Equal(got, []string{"relay b/4", "c → a", "c → a", "host c/0"}) {
-		t.Errorf("held back by %q", got)
+	sc.learn([]*why.Report{{Job: "run", Step: 0, Bytes: 100, Verdict: "none"},
+		{Job: "run", Step: 1, Bytes: 90, Verdict: "slow", Cause: &why.Finding{Subjects: []string{"host c/0"}}}, {Job: "run", Step: 2, Bytes: 4}})
+	snap = sc.play(time.Second, calm)
+	if snap.Steps[0].HeldBy != "" || snap.Steps[1].HeldBy != "host c/0" || snap.Steps[1].Why != "slow" || snap.Why.Step != 1 {
+		t.Errorf("got %+v, under %+v", snap.Steps, snap.Why)
+	}
+	if _, due := sc.nextChoice(sc.now); due {
+		t.Error("the same steps are asked about again")
 	}
 }
 
@@ -159,7 +138,8 @@ func TestAJobThatSeveralSitesReportIsShownOnce(t *testing.T) {
 	s.Table[1].Work.Statuses = []mesh.JobStatus{{ID: 1, Phase: mesh.Computing}}
 	s.Table[2].Work.Statuses = []mesh.JobStatus{{ID: 1, Name: "x\x1b[2J\n", Members: mesh.SetOf(1, 2), Commits: 9,
 		Phase: mesh.Syncing, Wait: mesh.JobWait{Seconds: 5, Site: 1, Reason: "why"}}}
-	want := []Job{{Name: `x\x1b[2J\n`, Members: []string{"b", "c"}, Reporter: "c/0", State: "syncing", Waits: &Wait{"b", "why", 5}, Commits: 9, Steps: []Step{}}}
+	want := []Job{{Name: `x\x1b[2J\n`, Members: []string{"b", "c"}, Reporter: "c/0", State: "syncing", Waits: &Wait{"b", "why", 5}, Commits: 9, Steps: []Step{},
+		name: "x\x1b[2J\n"}}
 	if got := s.Snapshot().Jobs; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}

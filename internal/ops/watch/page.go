@@ -18,6 +18,7 @@ func (o *Observer) Page() http.Handler {
 		http.ServeFileFS(w, r, page, path.Join("page", r.URL.Path))
 	})
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
+		o.noteViewer()
 		snap, ok := o.Snapshot()
 		if !ok {
 			http.Error(w, "starting", http.StatusServiceUnavailable)

@@ -1,8 +1,8 @@
 // Package watch tells an operator what a cluster is doing, from nothing but the
-// table and the plan that every relay already has.
+// table and the plan that every relay already has. What held a step back it asks of package why.
 //
 // A Sight is those two at one moment, and explains them as a Snapshot. An
-// Observer remembers successive sights, and finds incidents in them, and what held steps back.
+// Observer remembers successive sights, and finds incidents and steps in them.
 // A Watcher gets sights from a site's relays; the controller has its own.
 package watch
 

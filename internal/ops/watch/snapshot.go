@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/ops/why"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
@@ -30,6 +31,9 @@ type Snapshot struct {
 	Steps     []Step     `json:"steps,omitempty"`
 	Incidents []Incident `json:"incidents,omitempty"`
 	Traffic   []float64  `json:"traffic_mbps,omitempty"` // over all links, each TrafficPeriod
+
+	// Why is the latest large step, or one that hangs. An Observer asks only while its page is being viewed.
+	Why *why.Report `json:"why,omitempty"`
 
 	Checked int `json:"checked_steps,omitempty"` // only in the lab
 }

@@ -1,20 +1,15 @@
 package watch
 
 import (
-	"cmp"
 	"slices"
-
-	"github.com/braid-net/braid/internal/proto/diagnosis"
 )
 
 // followSteps remembers the steps that hosts report. Of a job that takes more than a few between two reports, some are
 // never seen here. Nothing is counted from them: that is for the hosts' own metrics and logs.
 func (o *Observer) followSteps(s Sight) {
-	o.spells.follow(s)
 	for _, job := range s.jobs() {
 		for _, step := range job.Steps {
 			if !slices.ContainsFunc(o.steps, func(known Step) bool { return known.job == step.job && known.Number == step.Number }) {
-				step.HeldBy = cmp.Or(o.spells.culprit(s, step), step.HeldBy)
 				o.steps = append(o.steps, step)
 			}
 		}
@@ -33,11 +28,6 @@ func (o *Observer) SetChecked(steps int) {
 // withIncidents is applied late, since a fault may be confirmed only after the step that it slowed.
 func (o *Observer) withIncidents(step Step) Step {
 	for _, i := range o.incidents {
-		// A relay is shunned at once, and named seconds later. Only the step that it fell ill in waits for it.
-		named := i.Began.After(step.Began) && i.Began.Before(step.ended.Add(namingTime))
-		if i.Code == diagnosis.RelaySick && named && o.spells.sickened(o.sight, step, i.Subject) {
-			step.HeldBy = i.Subject
-		}
 		overlaps := !i.Began.After(step.ended) && (i.Ended.IsZero() || !i.Ended.Before(step.Began))
 		if overlaps && !slices.Contains(step.During, i.Text) {
 			step.During = append(slices.Clip(step.During), i.Text)

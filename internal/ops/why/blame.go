@@ -151,7 +151,7 @@ func (s *step) awaited() []Finding {
 // unheard finds a silent host whose groups came far behind in a step that was slow. One that is short enough of processors cannot answer either.
 func (s *step) unheard() []Finding {
 	const far = 1.5
-	hosts := those(s.silent, func(n mesh.Subject) bool { return n.Role == mesh.HostRole })
+	hosts := those(s.silent, isHost)
 	if len(hosts) != 1 || s.usualSync() == 0 || s.sync() < far*s.usualSync() {
 		return nil
 	}

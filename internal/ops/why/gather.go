@@ -41,6 +41,7 @@ type Inquiry struct {
 	Patience time.Duration
 
 	nodes []*node
+	table mesh.Table
 	now   time.Time // when the last answer came
 }
 
@@ -79,6 +80,7 @@ type step struct {
 	job    string
 	number uint64
 	name   func(mesh.Site) string
+	table  mesh.Table // as it is now
 	now    time.Time
 
 	hosts   []*part // that have it on record
@@ -116,7 +118,9 @@ func (q *Inquiry) ask(plan func(add func(*node, trace.Question, func(*trace.Answ
 			}
 		})
 	})
-	q.Run(newPoll(calls, cmp.Or(q.Patience, DefaultPatience)))
+	poll := newPoll(calls, cmp.Or(q.Patience, DefaultPatience))
+	q.Run(poll)
+	q.table = poll.table
 	for _, take := range takers {
 		take()
 	}
@@ -264,7 +268,7 @@ func some(names []string, most int) string {
 func (q *Inquiry) fetchSteps(job string, numbers []uint64) []*step {
 	var steps []*step
 	for _, number := range numbers {
-		steps = append(steps, &step{job: job, number: number, name: q.SiteName})
+		steps = append(steps, &step{job: job, number: number, name: q.SiteName, table: q.table})
 	}
 	q.ask(func(add adder) {
 		for _, n := range q.nodes {

@@ -13,7 +13,7 @@ func Mean(reports []*Report) *Report {
 		}
 		return means
 	}
-	m := &Report{SyncS: of(func(r *Report) float64 { return r.SyncS }), LeastS: of(func(r *Report) float64 { return r.LeastS }),
+	m := &Report{SyncS: of(func(r *Report) float64 { return r.SyncS }), LeastS: mean(those(each(reports, func(r *Report) float64 { return r.LeastS }), func(s float64) bool { return s > 0 })),
 		WaitsS: shares(func(r *Report) map[string]float64 { return r.WaitsS }), Resent: map[string]int{},
 		Duplicates: whole(func(r *Report) int { return r.Duplicates })}
 	for reason := range reports[0].Resent {

@@ -32,6 +32,7 @@ type Poll struct {
 	first    uint64 // the number of the first call's first try
 	patience time.Duration
 	credit   [mesh.MaxSites]float64 // questions that each site may be sent
+	table    mesh.Table             // the latest
 	done     bool
 }
 
@@ -84,7 +85,7 @@ func wayTo(c *access.Client, to mesh.Site) (w way, capacity float64) {
 // Tick sends the questions that are due, through a watcher's relays.
 func (p *Poll) Tick(now time.Time, c *access.Client) {
 	ways := map[mesh.Site]way{}
-	p.done = true
+	p.table, p.done = c.Table, true
 	for i, call := range p.calls {
 		if call.answer != nil {
 			continue

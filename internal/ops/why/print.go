@@ -1,11 +1,13 @@
 package why
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/trace"
 )
@@ -24,6 +26,10 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "Also: %s.\n", f.Text)
 	}
 	fmt.Fprintf(w, "Last to hold their results: %s.\n", strings.Join(r.Last, ", "))
+	if r.LeastS > 0 {
+		binding := each(r.Binding, func(l least.Limit) string { return l.Name })
+		fmt.Fprintf(w, "Its links allowed %.3f s, bound by %s.\n", r.LeastS, cmp.Or(some(binding, 3), "the trip"))
+	}
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(w, "No answer from %s.\n", some(r.Silent, 12))
 	}
@@ -39,9 +45,6 @@ func (r *Report) Summary() string {
 	text := fmt.Sprintf("%s after %.3f s", r.Outcome, r.SyncS)
 	if r.UsualS > 0 {
 		text += fmt.Sprintf("; usually %.3f s", r.UsualS)
-	}
-	if r.LeastS > 0 {
-		text += fmt.Sprintf("; at least %.3f s", r.LeastS)
 	}
 	return text + fmt.Sprintf(". %.4g MB at each of %d sites, on %d hosts", float64(r.Bytes)/1e6, len(r.Sites), r.Hosts)
 }
@@ -114,7 +117,7 @@ func PrintAll(w io.Writer, reports []*Report) {
 	large := those(reports, func(r *Report) bool { return r.Outcome == trace.Committed.String() && 2*r.Bytes >= most })
 	if len(large) > 0 {
 		mean := Mean(large)
-		fmt.Fprintf(w, "\nMeans of the %d largest that committed, which took %.3f s:\n", len(large), mean.SyncS)
+		fmt.Fprintf(w, "\nMeans of the %d largest that committed, which took %.3f s where their links allowed %.3f s:\n", len(large), mean.SyncS, mean.LeastS)
 		mean.PrintTables(w)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/trace"
@@ -27,6 +28,9 @@ type Report struct {
 	UsualS float64 `json:"usual_s,omitempty"`
 	LeastS float64 `json:"least_s,omitempty"`
 	ClockS float64 `json:"clock_error_s"` // the most by which half of the hosts' times can be wrong
+
+	Binding []least.Limit `json:"binding,omitempty"` // what sets LeastS
+	HeldS   []float64     `json:"held_s"`            // when each host held its results, in order
 
 	Phases []Phase            `json:"phases"`
 	Roles  []Role             `json:"roles"`
@@ -99,6 +103,8 @@ func (s *step) report() *Report {
 	r.Roles = []Role{role("hosts", s.hosts), role("relays", s.relays)}
 	links := s.links()
 	r.Links = s.describeLinks(links)
+	s.addLeast(r, links)
+	r.HeldS = slices.Sorted(slices.Values(each(those(s.hosts, func(p *part) bool { return p.Held != 0 }), func(p *part) float64 { return s.since(p, p.Held) })))
 	r.Last = each(s.lastHosts(), func(p *part) string { return s.nameOf(p.Subject) })
 	s.blame(r, links)
 	return r
@@ -123,7 +129,6 @@ func (s *step) addSums(r *Report) {
 	var whole trace.Node
 	for _, p := range s.hosts {
 		bytes[p.Site] += p.InputBytes
-		r.LeastS = max(r.LeastS, p.Floor.Seconds())
 		for need := mesh.Need(1); need < mesh.Needs; need++ {
 			r.WaitsS[need.String()] += p.Waits[need].Seconds() / float64(len(s.hosts))
 		}
@@ -225,3 +230,6 @@ func (s *step) lastHosts() []*part {
 	slices.SortStableFunc(hosts, func(a, b *part) int { return cmp.Compare(s.since(b, b.Held), s.since(a, a.Held)) })
 	return hosts[:min(len(hosts), few)]
 }
+
+// Open reports whether no host knew the step's outcome.
+func (r *Report) Open() bool { return r.Outcome == trace.Open.String() }

@@ -58,7 +58,6 @@ type Step struct {
 	Groups  []uint32     `most:"32"` // that this host had operations in
 
 	Waits                                [mesh.Needs]time.Duration `wire:"exact"` // after Entered
-	Floor                                time.Duration             `wire:"exact"` // see collective.Timing
 	Operations                           int
 	InputBytes, SentBytes, ReceivedBytes int
 

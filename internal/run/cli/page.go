@@ -25,6 +25,7 @@ func newPageCommand() *cobra.Command {
 			var observer watch.Observer
 			defer admin.ServeOn(listener, addr, observer.Page())()
 			fmt.Fprintf(q.OutOrStdout(), "watch it at http://%s/\n", listener.Addr())
+			defer observer.Explain(q.Context(), func() *watch.Watcher { return watcher })()
 			observer.Run(q.Context(), watcher.Look)
 			return nil
 		})

@@ -107,8 +107,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show every site, job, link and build; fail if anything is down",
 		Args:  cobra.NoArgs,
 	}, func(q *inquiry, _ []string) error {
-		return q.look(func(_ *watch.Watcher, sight watch.Sight) error {
+		return q.look(func(watcher *watch.Watcher, sight watch.Sight) error {
 			snap := sight.Snapshot()
+			watcher.Blame(q.Context(), snap.Jobs)
 			if err := q.print(snap, func(w io.Writer) { statusTables(w, snap) }); err != nil {
 				return err
 			}
@@ -189,7 +190,7 @@ func jobTables(w io.Writer, snap watch.Snapshot) {
 		steps = append(steps, j.Steps...)
 	}
 	if len(steps) > 0 {
-		fmt.Fprint(w, "\nJOB\tSTEP\tOUTCOME\tBEGAN\tSYNC\tCAME LAST\n")
+		fmt.Fprint(w, "\nJOB\tSTEP\tOUTCOME\tBEGAN\tSYNC\tHELD BY\n")
 	}
 	for _, s := range steps {
 		ago := max(snap.Time.Sub(s.Began), 0).Round(time.Second)

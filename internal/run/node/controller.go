@@ -52,6 +52,7 @@ func (c *Controller) Run(ctx context.Context) {
 		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Access.Findings, c.core.Access.Table.Revision()) })
 	})()
 	defer drive.Go(ctx, func(ctx context.Context) { c.observer.Run(ctx, c.look) })()
+	defer c.explain(ctx)()
 	c.log.Info("controller is running", "site", c.node.Site)
 	lan.Run(ctx, c.node, book, c.log, lan.Handler{
 		Attach: func(id uint8, port access.Port) {
@@ -68,4 +69,21 @@ func (c *Controller) Run(ctx context.Context) {
 			})
 		},
 	})
+}
+
+// explain lets the page say why steps were slow. Only a watcher may ask that, so one is attached when the page first needs it.
+func (c *Controller) explain(ctx context.Context) (stop func()) {
+	var watcher *watch.Watcher
+	stopExplaining := c.observer.Explain(ctx, func() *watch.Watcher {
+		if watcher == nil {
+			watcher = watch.Attach(c.node, nil, slog.New(slog.DiscardHandler))
+		}
+		return watcher
+	})
+	return func() {
+		stopExplaining()
+		if watcher != nil {
+			watcher.Close()
+		}
+	}
 }

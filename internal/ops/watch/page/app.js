@@ -19,16 +19,17 @@ function verdict(state) {
   fill("cluster", `${state.cluster}, seen from ${state.seen_from} at ${clock(state.time)}`);
   fill("verdict", open.slice(0, most).map(incident => h(`span.pill.${severity(incident)}`, incident.text)),
     open.length > most && h("span.pill.bad", `and ${open.length - most} more`),
-    !open.length && (state.problems.length ? h("span.pill.warn", "Changing") : h("span.pill.good", "All is well")));
+    state.why?.cause && h("span.pill.warn", `step ${state.why.step}: ${state.why.verdict}`),
+    !open.length && !state.why?.cause && (state.problems.length ? h("span.pill.warn", "Changing") : h("span.pill.good", "All is well")));
 }
 
 function tiles(state) {
   const tile = (name, value, mood = "") => h("div.tile", h("span.faint", name), h(`b.${mood}`, value));
   const count = (name, up, all, mood = "bad") => tile(name, `${up} of ${all}`, up < all ? mood : "");
-  const step = state.steps.at(-1), sites = state.sites;
+  const {why, sites} = state;
   fill("tiles",
-    tile("Last sync", step ? duration(step.sync_s) : "–", step && isSlow(step) ? "warn" : ""),
-    tile("Its floor", step?.floor_s ? duration(step.floor_s) : "–"),
+    tile("Gradient's sync", why ? duration(why.sync_s) : "–", why?.cause ? "warn" : ""),
+    tile("Its links allowed", why?.least_s ? duration(why.least_s) : "–"),
     tile("Traffic", rate(sum(state.links, link => link.rate_mbps))),
     count("Links", sum(state.links, link => link.up), state.links.length),
     count("Relays", sum(sites, s => s.reachable ? s.relays.length - s.relays_down.length : 0), sum(sites, s => s.relays.length)),
@@ -120,8 +121,26 @@ function steps(state) {
       h(`td.tight.${mood}`, h("b", duration(step.sync_s))),
       h("td.tight.faint", step.floor_s ? duration(step.floor_s) : "–"),
       h("td.tight", h("div.bar", h(`i.${mood}`, length(step.sync_s)), h("u", length(Math.min(step.floor_s, step.sync_s))))),
-      h("td.tight", step.held_by || "–"), h("td.bad", [hasFailed(step) && step.outcome, ...some(step.during)].filter(Boolean).join("; ")));
+      h("td.tight", {title: step.why ?? ""}, step.held_by || "–"), h("td.bad", [hasFailed(step) && step.outcome, ...some(step.during)].filter(Boolean).join("; ")));
   }));
+}
+
+// tail draws the share of the hosts that held their results, from the last one's entry to the outcome.
+function tail({why}) {
+  fill("why-note", why && `${why.job}, step ${why.step}, ${why.outcome}`);
+  if (!why) return fill("why", h("p.faint", "No step has been explained yet."));
+  const width = 1000, top = 18, bottom = 92, x = s => 4 + (width - 8) * Math.min(Math.max(s / why.sync_s, 0) || 0, 1);
+  const rises = (why.held_s ?? []).map((s, i) => `H${x(s)}V${bottom - (bottom - top) * (i + 1) / why.hosts}`);
+  const held = why.phases.find(phase => phase.name === "held");
+  const words = (name, s) => s != null && `${name} ${duration(Math.max(s, 0))}`;
+  fill("why", h(`p.${why.cause ? "warn" : ""}`, why.verdict),
+    h("svg", {viewBox: `0 0 ${width} 96`, role: "img", "aria-label": "Hosts that held their results, over time"},
+      held.p90_s != null && h("rect", {x: x(held.p90_s), y: top, width: x(held.last_s ?? why.sync_s) - x(held.p90_s), height: bottom - top}),
+      h("path", {d: `M${x(0)},${bottom}${rises.join("")}H${x(why.sync_s)}`}),
+      why.least_s > 0 && h("line", {x1: x(why.least_s), x2: x(why.least_s), y1: top, y2: bottom}, h("title", "what the links allowed"))),
+    h("p.faint", [words("half of the hosts held their results after", held.half_s), words("90% after", held.p90_s), words("the last after", held.last_s),
+      words(why.outcome === "open" ? "open after" : "decided after", why.sync_s), `last: ${why.last.join(", ")}`,
+      why.silent.length && `no answer from ${some(why.silent).join(", ")}`].filter(Boolean).join(" · ")));
 }
 
 function sent(state) {
@@ -159,7 +178,7 @@ async function refresh() {
   setTimeout(refresh, refreshMs);
   document.body.classList.toggle("stale", !state);
   if (!state) return fill("verdict", h("span.pill.bad", "The controller, lab or braid page that serves this does not answer"));
-  for (const draw of [verdict, tiles, map, jobs, links, sent, incidents, steps, routes, trees]) {
+  for (const draw of [verdict, tiles, tail, map, jobs, links, sent, incidents, steps, routes, trees]) {
     draw({steps: [], incidents: [], traffic_mbps: [], ...state});
   }
 }

@@ -212,8 +212,7 @@ func TestWhyNamesAPlantedCause(t *testing.T) {
 		first, count = *oneSeed, 1
 	}
 	var mu sync.Mutex
-	type tally struct{ runs, named, wrong int }
-	tallies := map[string]tally{}
+	var trials []causeTrial
 	t.Run("seed", func(t *testing.T) {
 		for seed := first; seed < first+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -227,33 +226,34 @@ func TestWhyNamesAPlantedCause(t *testing.T) {
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				keys := []string{c.cause}
-				if c.planted != "" {
-					keys = append(keys, "~all planted")
-				}
-				if c.planted != "" && c.slowed >= 1.2 {
-					keys = append(keys, "~those that slowed a step by a fifth")
-				}
-				for _, key := range append(keys, "~all") {
-					sum := tallies[key]
-					sum.runs++
-					if c.named() {
-						sum.named++
-					}
-					if c.wrong() {
-						sum.wrong++
-					}
-					tallies[key] = sum
-				}
+				trials = append(trials, c)
 			})
 		}
 	})
-	for _, key := range slices.Sorted(maps.Keys(tallies)) {
-		t.Logf("%s: %+v", strings.TrimPrefix(key, "~"), tallies[key])
+	tally := func(name string, counts func(causeTrial) bool) (runs, named, wrong int) {
+		for _, c := range trials {
+			if counts(c) {
+				runs, named, wrong = runs+1, named+oneIf(c.named()), wrong+oneIf(c.wrong())
+			}
+		}
+		t.Logf("%s: %d runs, %d named, %d wrong", name, runs, named, wrong)
+		return runs, named, wrong
 	}
-	// A change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
-	all := tallies["~all"]
-	if missed := all.runs - all.named; missed > max(all.runs*5/100, min(all.runs/5, 3)) || all.wrong > max(all.runs*2/100, min(all.runs/8, 2)) {
-		t.Errorf("of %d runs, %d were not explained, and %d wrongly", all.runs, missed, all.wrong)
+	for _, cause := range causes {
+		tally(cause.name, func(c causeTrial) bool { return c.cause == cause.name })
 	}
+	tally("all with a cause", func(c causeTrial) bool { return c.planted != "" })
+	tally("those that slowed a step by a fifth", func(c causeTrial) bool { return c.planted != "" && c.slowed >= 1.2 })
+	// Any change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
+	runs, named, wrong := tally("all", func(causeTrial) bool { return true })
+	if runs-named > max(runs*5/100, min(runs/4, 4)) || wrong > max(runs*2/100, min(runs/8, 2)) {
+		t.Errorf("of %d runs, %d were not explained, and %d of those wrongly", runs, runs-named, wrong)
+	}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }

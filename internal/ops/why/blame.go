@@ -19,6 +19,8 @@ const (
 	lateShare = 0.25
 	// A step is slower than usual if it takes slowerBy times as long.
 	slowerBy = 1.1
+	// maxFindings is how many are reported besides the cause.
+	maxFindings = 8
 )
 
 // Kind is a kind of cause.
@@ -65,11 +67,10 @@ const (
 )
 
 func (s *step) blame(r *Report, links []*link) {
-	const most = 8
 	machines := s.starved()
 	machines = append(machines, s.slowNetworks(links, machines)...)
 	machines = append(machines, s.missedRelays(machines)...)
-	findings := slices.Concat(s.awaited(), s.unheard(), s.late(), machines, s.troubledLinks(links, machines))
+	findings := slices.Concat(s.awaited(), s.unheard(), s.late(machines), machines, s.troubledLinks(links, machines))
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(trace.Level(a.aside), trace.Level(b.aside)), cmp.Compare(b.weight, a.weight))
 	})
@@ -77,7 +78,7 @@ func (s *step) blame(r *Report, links []*link) {
 	if len(findings) > 0 && !findings[0].aside {
 		r.Cause, r.Verdict, findings = &findings[0], findings[0].Text, findings[1:]
 	}
-	r.Also = append([]Finding{}, findings[:min(len(findings), most)]...)
+	r.Also = append([]Finding{}, findings[:min(len(findings), maxFindings)]...)
 }
 
 // slower reports whether the step took longer than those before it, or there were none.
@@ -182,7 +183,7 @@ func (s *step) ready(p *part) (at, dawdled float64) {
 }
 
 // late finds the trainers that came well after all the others, which came together.
-func (s *step) late() []Finding {
+func (s *step) late(machines []Finding) []Finding {
 	hosts := those(s.hosts, func(p *part) bool { return p.submitted() != 0 })
 	ready := func(p *part) float64 {
 		at, _ := s.ready(p)
@@ -221,8 +222,11 @@ func (s *step) late() []Finding {
 	}
 	by := fmt.Sprintf("%s %.2f s after the others", did, ready(hosts[len(hosts)-1])-ready(hosts[first-1]))
 	weight := float64(lateWeight)
-	if usual := s.usualSync(); usual > 0 && gap < own-usual { // something else cost more
+	// A site's ranks wait for each other, so one machine in trouble makes them all late.
+	explained := slices.ContainsFunc(machines, func(f Finding) bool { return !f.aside && slices.Contains(subjects(tardy), f.about) })
+	if usual := s.usualSync(); explained || (usual > 0 && gap < own-usual) {
 		weight = linkWeight - 1
 	}
+	slices.SortFunc(tardy, func(a, b *part) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.ID, b.ID)) })
 	return s.several(Late, subjects(tardy), weight, "the trainer of %s "+by, "the trainers of %s "+by)
 }

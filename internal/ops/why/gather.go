@@ -307,16 +307,16 @@ func (q *Inquiry) fetchSteps(job string, numbers []uint64) []*step {
 
 // callRoll finds which hosts the step had. An earlier run of the same name may have had others, so the latest record of each site decides.
 func (s *step) callRoll(nodes []*node) {
+	// A site that replays a step was not in it, and does so long after.
+	if slices.ContainsFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Committed }) {
+		s.hosts = slices.DeleteFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Replayed || p.Outcome == trace.Excluded })
+	}
 	var latest [mesh.MaxSites]*part
 	byBeginning := func(a, b *part) int { return a.at(a.Began).Compare(b.at(b.Began)) }
 	for _, p := range s.hosts {
 		if latest[p.Site] == nil || byBeginning(p, latest[p.Site]) > 0 {
 			latest[p.Site] = p
 		}
-	}
-	// A site that replays a step was not in it, and does so long after.
-	if slices.ContainsFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Committed }) {
-		s.hosts = slices.DeleteFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Replayed || p.Outcome == trace.Excluded })
 	}
 	last := slices.MaxFunc(s.hosts, byBeginning)
 	s.members = last.Members.With(last.Site)

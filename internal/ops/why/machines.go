@@ -63,8 +63,17 @@ func (s *step) foundMachine(kind Kind, p *part, weight, bad float64, text string
 		behind, decides := s.behindLast(p), s.decides(p)
 		f.aside = behind > tailShare && !decides
 		f.weight += max(1-behind/tailShare, 0)
+	} else {
+		f.aside = !s.slower() && s.bypassed(p)
 	}
 	return f
+}
+
+// bypassed reports whether a relay carried next to nothing of what its site's did.
+func (s *step) bypassed(relay *part) bool {
+	siblings := those(s.relays, func(p *part) bool { return p.Site == relay.Site })
+	sent := func(p *part) float64 { return p.sync.Node[trace.SentBytes] }
+	return sent(relay) < mean(each(siblings, sent))/20
 }
 
 // behindLast returns how long before the last of all the host's groups were finished, as a share of the time that this took.
@@ -138,20 +147,18 @@ func (s *step) slowNetworks(links []*link, known []Finding) (findings []Finding)
 		}
 	}
 	usual := quantile(worst, 0.25) // a slow relay holds up all the hosts of its site
-	for {
+	for len(findings) < maxFindings && slices.ContainsFunc(all, func(c connection) bool { return s.standsOut(c.backed, usual) }) {
 		p, ends := s.busiestEnd(all, links)
-		if p == nil {
-			return findings
-		}
 		all = those(all, func(c connection) bool { return c.from != p && c.to != p.Subject })
 		if backed := slices.Max(ends); s.standsOut(backed, usual) {
 			text := fmt.Sprintf("had a slow network: its connections within the site were backed up for %.0f%% of the step", 100*backed)
 			findings = append(findings, s.foundMachine(Slow, p, networkWeight, backed, text))
 		}
 	}
+	return findings
 }
 
-// busiestEnd returns the machine whose connections were backed up longest in all, and for how long each was; nil if there are none.
+// busiestEnd returns the machine whose connections were backed up longest in all, and for how long each was.
 // Between a host and a relay that have no others backed up, the relay is at fault only if its site's links suffered too, and it had no other host.
 func (s *step) busiestEnd(all []connection, links []*link) (end *part, backed []float64) {
 	sums, lists := map[mesh.Subject]float64{}, map[mesh.Subject][]float64{}
@@ -173,9 +180,6 @@ func (s *step) busiestEnd(all []connection, links []*link) (end *part, backed []
 		if sum > most {
 			end, most = p, sum
 		}
-	}
-	if end == nil {
-		return nil, nil
 	}
 	return end, lists[end.Subject]
 }

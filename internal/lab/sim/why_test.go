@@ -196,6 +196,23 @@ func TestWhyDoesNotBlameAHostThatFellSilentAfterwards(t *testing.T) {
 	s.expect(r.Cause == nil && strings.HasPrefix(r.Verdict, "cannot tell") && slices.Equal(r.Silent, []string{"host 1/0"}), "%s", printed(r))
 }
 
+func TestWhyNamesTheSiteThatAnElasticStepWaitedForAndThenLeftOut(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(4, 1, 2))
+	j := s.trainElastic(3, 1000, 100*time.Millisecond)
+	s.commitsAmong(j, s.everySite())
+	restart := s.killSite(2)
+	s.wait(200 * time.Millisecond)
+	s.commitsAmong(j, mesh.SetOf(0, 1, 3))
+	restart()
+	s.commitsAmong(j, s.everySite())
+	reports, err := s.lookFrom(3).inquiry().Explain(why.Choice{Steps: why.Last(why.MaxSteps)})
+	s.expect(err == nil, "%v", err)
+	r := reports[slices.IndexFunc(reports, func(r *why.Report) bool { return len(r.Sites) == 3 })]
+	s.blames(r, why.Left, "2")
+	s.expect(r.Hosts == 6 && len(r.Silent)+len(r.Lacking) == 0, "%s", printed(r))
+}
+
 func TestWhySaysWhatIsOnRecord(t *testing.T) {
 	t.Parallel()
 	s, _ := beginQuiet(t)

@@ -34,6 +34,7 @@ const (
 	Slow    Kind = "slow"    // its own network held it back
 	Lossy   Kind = "lossy"   // a link, or a relay's lanes
 	Shrunk  Kind = "shrunk"  // a link carried far less than it used to
+	Left    Kind = "left"    // an elastic job went on without a site
 	Down    Kind = "down"    // a link
 )
 
@@ -70,7 +71,7 @@ func (s *step) blame(r *Report, links []*link) {
 	machines := s.starved()
 	machines = append(machines, s.slowNetworks(links, machines)...)
 	machines = append(machines, s.missedRelays(machines)...)
-	findings := slices.Concat(s.awaited(), s.unheard(), s.late(machines), machines, s.troubledLinks(links, machines))
+	findings := slices.Concat(s.awaited(), s.left(), s.unheard(), s.late(machines), machines, s.troubledLinks(links, machines))
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(trace.Level(a.aside), trace.Level(b.aside)), cmp.Compare(b.weight, a.weight))
 	})
@@ -145,6 +146,16 @@ func (s *step) awaited() []Finding {
 	if len(idle) == 0 && len(unsealed) < len(s.hosts) && s.sync() >= leastDelay && told.Outcome == trace.Open {
 		findings = append(findings, s.several(Late, subjects(unsealed), hangWeight,
 			"the trainer of %s has not asked for the commit", "the trainers of %s have not asked for the commit")...)
+	}
+	return findings
+}
+
+// left finds the sites that an elastic job lost in the step. It waits for them first, unless they said goodbye.
+func (s *step) left() (findings []Finding) {
+	for _, site := range s.bestInformed().Left.Sites() {
+		f := s.found(Left, mesh.Subject{Role: mesh.WholeSite, Site: site}, hangWeight, "left the job, and the step went on without it")
+		f.aside = !s.slower()
+		findings = append(findings, f)
 	}
 	return findings
 }

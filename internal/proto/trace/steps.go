@@ -64,6 +64,7 @@ type Step struct {
 	// Only an answer has these. Usual is the time from Entered to Ended that a quarter of the earlier
 	// steps of about this size were within; 0 if there are none. After is when the step before ended.
 	Usual, After time.Duration `wire:"exact"`
+	Left         mesh.SiteSet  // the members of that step that this one ended without
 }
 
 // Job is what a host says of one of its jobs.
@@ -199,6 +200,9 @@ func (s *Steps) find(name string, number uint64, live []Live) []Step {
 		return nil
 	}
 	step := *steps[i]
+	if i > 0 {
+		step.Left = steps[i-1].Members &^ step.Members
+	}
 	var times []time.Duration
 	for _, earlier := range slices.Backward(steps[:i]) {
 		step.After = max(step.After, earlier.Ended)

@@ -157,7 +157,16 @@ type causeTrial struct {
 	slowed         float64 // the step's time, as a multiple of a healthy one's
 }
 
+// harmless reports whether Braid got round the cause.
+func (c causeTrial) harmless() bool { return c.slowed < 1.2 }
+
+// named is blamed, or for a harmless cause also the first of what else stood out.
 func (c causeTrial) named() bool {
+	also := c.report.Also
+	return c.blamed() || (c.harmless() && c.report.Cause == nil && len(also) > 0 && slices.Equal(also[0].Subjects, []string{c.planted}))
+}
+
+func (c causeTrial) blamed() bool {
 	if c.report.Cause == nil {
 		return c.planted == ""
 	}
@@ -230,19 +239,20 @@ func TestWhyNamesAPlantedCause(t *testing.T) {
 		}
 	})
 	tally := func(name string, counts func(causeTrial) bool) (runs, named, wrong int) {
+		blamed := 0
 		for _, c := range trials {
 			if counts(c) {
-				runs, named, wrong = runs+1, named+oneIf(c.named()), wrong+oneIf(c.wrong())
+				runs, named, blamed, wrong = runs+1, named+oneIf(c.named()), blamed+oneIf(c.blamed()), wrong+oneIf(c.wrong())
 			}
 		}
-		t.Logf("%s: %d runs, %d named, %d wrong", name, runs, named, wrong)
+		t.Logf("%s: %d runs, %d named, %d of those as the cause, %d wrong", name, runs, named, blamed, wrong)
 		return runs, named, wrong
 	}
 	for _, cause := range causes {
 		tally(cause.name, func(c causeTrial) bool { return c.cause == cause.name })
 	}
 	tally("all with a cause", func(c causeTrial) bool { return c.planted != "" })
-	tally("those that slowed a step by a fifth", func(c causeTrial) bool { return c.planted != "" && c.slowed >= 1.2 })
+	tally("those that slowed a step by a fifth", func(c causeTrial) bool { return c.planted != "" && !c.harmless() })
 	// Any change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
 	runs, named, wrong := tally("all", func(causeTrial) bool { return true })
 	if runs-named > max(runs*5/100, min(runs/4, 4)) || wrong > max(runs*2/100, min(runs/8, 2)) {

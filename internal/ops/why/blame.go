@@ -75,7 +75,7 @@ func (s *step) blame(r *Report, links []*link) {
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(trace.Level(a.aside), trace.Level(b.aside)), cmp.Compare(b.weight, a.weight))
 	})
-	r.Verdict = s.acquit()
+	r.Verdict = s.acquit(len(findings) > 0)
 	if len(findings) > 0 && !findings[0].aside {
 		r.Cause, r.Verdict, findings = &findings[0], findings[0].Text, findings[1:]
 	}
@@ -90,19 +90,22 @@ func (s *step) hangs() bool {
 }
 
 // acquit says why nothing is accused.
-func (s *step) acquit() string {
-	usual := s.usualSync()
+func (s *step) acquit(asides bool) string {
+	usual, nothing := s.usualSync(), "no host, relay or link stands out"
+	if asides {
+		nothing = "what stands out does not seem to have held the step up"
+	}
 	switch told := s.bestInformed(); {
 	case s.open() && !s.hangs():
-		return "the step is under way, and no host, relay or link stands out"
+		return "the step is under way, and " + nothing
 	case s.open() && told.Reason != "" && told.Outcome == trace.Open:
-		return fmt.Sprintf("cannot tell: no machine or link stands out. %s waits for %s: %s", s.nameOf(told.Subject), s.name(told.Blamed), told.Reason)
+		return fmt.Sprintf("cannot tell: %s. %s waits for %s: %s", nothing, s.nameOf(told.Subject), s.name(told.Blamed), told.Reason)
 	case len(s.silent) > 0:
-		return "cannot tell: nothing stands out among the nodes that answered"
+		return "cannot tell: some nodes do not answer. Among the rest, " + nothing
 	case usual > 0 && s.slower() && s.sync()-usual >= leastDelay:
-		return "cannot tell: the step was slower than usual, but no host, relay or link stands out"
+		return "cannot tell: the step was slower than usual, but " + nothing
 	}
-	return "no host, relay or link stands out"
+	return nothing
 }
 
 // several makes one finding of hosts that have all done the same.
@@ -182,7 +185,7 @@ func (s *step) unheard() []Finding {
 	if len(heard) == 0 { // all are in its groups, so they tell nothing
 		return nil
 	}
-	return []Finding{s.found(Silent, hosts[0], linkWeight-0.5, "is the likely cause: it does not answer, and all that it had no part in was done long before")}
+	return []Finding{s.found(Silent, hosts[0], networkWeight-0.1, "is the likely cause: it does not answer, and all that it had no part in was done long before")}
 }
 
 // ready returns when a trainer had done its part: it had entered the step, and did not keep its host's vote waiting.

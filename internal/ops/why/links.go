@@ -14,6 +14,7 @@ const (
 	leastLoss    = 0.08
 	leastPackets = 20e3
 	steadyShare  = 0.5 // of its packets must have met the loss
+	surelySteady = 0.6 // or this many, if the step was no slower for it
 	// It has shrunk if it carries no more than shrunkTo of what it used to.
 	shrunkTo = 0.65
 )
@@ -82,7 +83,8 @@ func (s *step) troubledLinks(links []*link, machines []Finding) (findings []Find
 		var f Finding
 		switch {
 		case l.packets >= leastPackets && l.steadyLoss() >= max(leastLoss, standOut*usualLoss):
-			f = Finding{Kind: Lossy, weight: 1 + l.loss()/2, Text: fmt.Sprintf("lost %.0f%% of its packets", 100*l.loss())}
+			f = Finding{Kind: Lossy, weight: 1 + l.loss()/2, aside: !s.slower() && l.lossy < surelySteady*l.packets,
+				Text: fmt.Sprintf("lost %.0f%% of its packets", 100*l.loss())}
 		case l.usual > 0 && (1-l.up)*s.sync() >= leastDelay && l.up <= 1-leastShare:
 			f = Finding{Kind: Down, weight: 1 - l.up, aside: !s.slower(), Text: fmt.Sprintf("was down for %.0f%% of the step", 100*(1-l.up))}
 		case l.usual > 0 && l.capacity <= shrunkTo*wavering*l.usual:

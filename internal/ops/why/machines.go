@@ -30,9 +30,20 @@ func accused(findings []Finding, node mesh.Subject) bool {
 	return slices.ContainsFunc(findings, func(f Finding) bool { return f.about == node })
 }
 
+// stalledShare returns the share of the time in which a node could not run. Only a timer that is due shows that, and a node that
+// waits for others sets few. So, given enough of them, each stands for no more than the time between a busy node's.
+func stalledShare(n *trace.Node) float64 {
+	const busyTick, enough = 0.010, 10
+	watched := n[trace.Elapsed]
+	if n[trace.Ticks] >= enough {
+		watched = min(watched, n[trace.Stalled]+busyTick*n[trace.Ticks])
+	}
+	return min(n[trace.Stalled]/max(watched, busyTick), 1)
+}
+
 // starved finds the machines that were short of processor time, while most of their kind were not.
 func (s *step) starved() (findings []Finding) {
-	stalled := func(p *part) float64 { return min(p.sync.Node.Mean(trace.Stalled), 1) }
+	stalled := func(p *part) float64 { return stalledShare(&p.sync.Node) }
 	idle := func(p *part) float64 {
 		return p.sync.Machine.Share(trace.IdleCPU) + p.sync.Machine.Share(trace.DiskCPU)
 	}

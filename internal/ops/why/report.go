@@ -220,7 +220,7 @@ var uses = []string{"braid", "other", "stolen", "disk", "idle"}
 
 // shortOfCPU returns the share of the time in which a node had work that waited for a processor.
 func shortOfCPU(sums *trace.Sums) float64 {
-	return min(max(sums.Node.Mean(trace.Computing), sums.Node.Mean(trace.Stalled)), 1)
+	return min(max(sums.Node.Mean(trace.Computing), stalledShare(&sums.Node)), 1)
 }
 
 // lastHosts returns the few that held their results last.

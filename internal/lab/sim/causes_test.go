@@ -193,7 +193,12 @@ func plantCause(t *testing.T, seed uint64) causeTrial {
 	s.wait(s.between(0, compute+h.took))
 	cause, first, plantedAt := causes[seed%uint64(len(causes))], j.commits, s.now
 	c := causeTrial{cause: cause.name, planted: cause.plant(s, j, h)}
-	s.commits(j.job, 3)
+	for end := s.now + patience; j.commits < first+3 && s.now < end; {
+		s.wait(time.Millisecond)
+	}
+	if j.commits < first+3 { // the step that hangs is then the slowest
+		j.took[j.commits] = s.now - j.began[j.commits]
+	}
 	s.wait(time.Second)
 	steps := []uint64{first, first + 1, first + 2}
 	if j.began[first] < plantedAt && j.took[first] < h.took*6/5 { // it may have been all but over

@@ -1,0 +1,72 @@
+# Every node keeps a record, and `braid why` gathers them
+
+**The problem.** [On 492 machines](full-size.md) the first host's log named another site than the slow host's in eleven steps of eleven. With 60% loss on one link the page blamed
+healthy ones. One host's waits cannot say more: it waits for whoever is next in a tree, not for whoever is slow. The table of that run took a special client, a sampler on every machine and a script.
+
+**The choice.** Each node measures only itself, and keeps that. Nothing is sent until an operator asks, and all judging is done by the asker, which sees every node beside its like.
+
+## The record
+
+Hosts keep their steps. All nodes keep counters over time, read when they tick anyway, at most each 20 ms.
+
+| Not built | Why |
+| --- | --- |
+| an event for each flight and slice, in a ring | a relay at 20 Gbit/s has 44,000 chunks a second, so 16 MB hold a few seconds and not a hundred steps. It is also on the data's path |
+| a step's number in each chunk, so that relays count by step | bytes in every chunk, and a lookup. The asker knows when the step ran, and asks relays for that time |
+| a timer for the readings | it would change the simulator's runs, and wake idle nodes |
+| cumulative counters, with every second old sample dropped | the oldest half is halved at each turn, so a hundred steps of 15 s would have no detail left. Spans are merged by their age in working time, and work never with rest |
+| blame from relays' verdicts of sick and well | relays were called sick 50 times in a run with no fault |
+
+The simulator's hash of every frame and time was the same with and without the record, on 180 seeds (80 `Run`, 80 `RunElastic`, 20 `RunCircles`).
+
+| Cost | |
+| --- | --- |
+| a reading of a relay of six sites, without gathering its counters | 0.44 µs, 50 times a second |
+| a reading of `/proc` on 32 processors | 83 µs, ten times a second while there is work |
+| both, in 25 s of profile in the lab | 40 ms at a relay and 20 ms at a host: 0.16% and 0.08% of a core. Those nodes used only 8% and 6% of one, so that is 2.0% and 1.4% of their own time, from four and two samples |
+| a relay's counters with 32 sites and 256 siblings, all in use | under 4 MB, by a test |
+
+Its effect on sync time was not measured on real processes.
+
+## Gathering
+
+One question goes to each node, as a control frame, and its answer comes back the same way. A lead that gathered its site's answers would save few bytes,
+and would hide all behind it when it is the slow one. A question that gets no answer is asked again by other relays, lanes and sites.
+Among 1,008 simulated nodes 180 ms apart, with two that had just died, the whole took 1.9 s. Among 72 real processes on three crowded cores it took 1.1 s.
+
+Each answer has the node's clock, which bounds it between the question and the answer. Lanes' round trips and the lead's clock would give offsets too, but only
+as they are now, and with more to send all the time. A trainer's lateness is checked by its own clock alone: the time from the last outcome to its entry.
+
+## Blame
+
+`TestWhyNamesAPlantedCause` draws 2 to 6 sites of 1 to 4 relays and hosts, uneven links, and in a quarter of the runs a machine crowded everywhere. It plants one cause at any moment,
+and asks about the slowest of the next three steps. A relay or link is drawn from those that carried at least half as much as the busiest.
+
+| Rules | Seeds | Runs with a cause | Blamed | Wrong | Without: accused |
+| --- | --- | --- | --- | --- | --- |
+| the first | 1 to 64 | 56 | 48 | 3 | 2 of 8 |
+| with steady loss, and a host's inbound lag | 1 to 200, tuned on | 175 | 165 | 0 | 0 of 25 |
+| a bypassed relay is set aside | 5000 to 5231, new | 203 | 190 | 2 | 1 of 29 |
+| stalls by the timers that were due; a silent host before links | 9000 to 9231, new | 203 | 186 | 0 | 0 of 29 |
+
+Braid gets round many causes, and the step then takes as long as usual. Such a cause is listed, and not blamed. Counting those where the step was under a fifth slower and
+the cause led that list, the last two rows are 197 and 202 of 203; I began to count them after the third row. Of the runs that were a fifth slower, 140 of 144 and 149 of 150 were blamed.
+The one miss was a host too starved to answer, and the verdict was "cannot tell".
+
+| Wrong guess | What showed it | What is there now |
+| --- | --- | --- |
+| a link's share of lost packets says that it is lossy | healthy links with 20 ms of queue lost up to 25%, to Braid's own bursts | the share of packets sent in slots that lost any to speak of. Healthy links reach 0.44, and lossy ones 0.43 to 0.98 |
+| then: the lead's estimate of random loss | it lags by seconds. It was 0.3% on a link that lost 17%, and 6 of 22 were missed | the same |
+| a slow card shows in the host's own queues | chunks wait at the relays instead, and the host has nothing to send | the lag that its site reports of it |
+| the link that has shrunk most is the cause | Larkspur's links waver threefold, and step 0 blamed one | it must stand out from the others, in a step slower than usual |
+| late timers over elapsed time is the share stolen | a host that waits sets few timers | the share of the time for which a timer was pending |
+| hosts that enter late have late trainers | under PyTorch a slow card makes its whole site late | a machine's trouble comes first |
+
+On real processes it named the stolen host in six steps of six of `stolen-host`, one of the two slow hosts in three of three of `two-slow-hosts`, with the other under *Also*, and nobody in 14 steps of Larkspur.
+Under DDP it named a lossy link in three of three. For a late rank it names both hosts of its site: telling them apart needs the record of the work inside a site.
+
+**Found on the way.** With seeds 9069 and 9213, a site's only relay has a card of a tenth to a half of its healthy rate, and steps take 24 and 30 times as long.
+
+## The page and `braid status`
+
+They guessed from one host's waits and the table's backlogs. That is gone, and they ask the nodes. The page asks only while it is viewed, so a run that nobody watches sends nothing more.

@@ -55,7 +55,7 @@ The one miss was a host too starved to answer, and the verdict was "cannot tell"
 
 | Wrong guess | What showed it | What is there now |
 | --- | --- | --- |
-| a link's share of lost packets says that it is lossy | healthy links with 20 ms of queue lost up to 25%, to Braid's own bursts | the share of packets sent in slots that lost any to speak of. Healthy links reach 0.44, and lossy ones 0.43 to 0.98 |
+| a link's share of lost packets says that it is lossy | healthy links with 20 ms of queue lost up to 25%, to Braid's own bursts | the share of packets sent in slots that lost any to speak of. Links reach 0.44 in runs with no cause and 0.57 beside a troubled machine, and lossy ones 0.43 to 0.98 |
 | then: the lead's estimate of random loss | it lags by seconds. It was 0.3% on a link that lost 17%, and 6 of 22 were missed | the same |
 | a slow card shows in the host's own queues | chunks wait at the relays instead, and the host has nothing to send | the lag that its site reports of it |
 | the link that has shrunk most is the cause | Larkspur's links waver threefold, and step 0 blamed one | it must stand out from the others, in a step slower than usual |

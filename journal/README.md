@@ -101,6 +101,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
 - [watching.md](watching.md): all that operators see comes from the table and the plan
 - [diagnoses.md](diagnoses.md): whichever node finds a trouble names the machine or setting at fault
+- [trace.md](trace.md): every node keeps a record of its time, and `braid why` gathers them
 - [record.md](record.md): hosts keep the record of steps
 - [reading-settings.md](reading-settings.md): an empty field is none, and never the default
 - [machines.md](machines.md): names, source addresses and the system's limits

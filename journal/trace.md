@@ -1,6 +1,6 @@
 # Every node keeps a record, and `braid why` gathers them
 
-**The problem.** [On 492 machines](full-size.md) the first host's log named another site than the slow host's in eleven steps of eleven. With 60% loss on one link the page blamed
+**The problem.** [On 492 machines](where-the-time-goes.md) the first host's log named another site than the slow host's in eleven steps of eleven. With 60% loss on one link the page blamed
 healthy ones. One host's waits cannot say more: it waits for whoever is next in a tree, not for whoever is slow. The table of that run took a special client, a sampler on every machine and a script.
 
 **The choice.** Each node measures only itself, and keeps that. Nothing is sent until an operator asks, and all judging is done by the asker, which sees every node beside its like.

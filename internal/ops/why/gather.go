@@ -41,6 +41,7 @@ type Inquiry struct {
 	Patience time.Duration
 
 	nodes []*node
+	table mesh.Table
 	now   time.Time // when the last answer came
 }
 
@@ -79,6 +80,7 @@ type step struct {
 	job    string
 	number uint64
 	name   func(mesh.Site) string
+	table  mesh.Table // as it is now
 	now    time.Time
 
 	hosts   []*part // that have it on record
@@ -116,7 +118,9 @@ func (q *Inquiry) ask(plan func(add func(*node, trace.Question, func(*trace.Answ
 			}
 		})
 	})
-	q.Run(newPoll(calls, cmp.Or(q.Patience, DefaultPatience)))
+	poll := newPoll(calls, cmp.Or(q.Patience, DefaultPatience))
+	q.Run(poll)
+	q.table = poll.table
 	for _, take := range takers {
 		take()
 	}
@@ -264,7 +268,7 @@ func some(names []string, most int) string {
 func (q *Inquiry) fetchSteps(job string, numbers []uint64) []*step {
 	var steps []*step
 	for _, number := range numbers {
-		steps = append(steps, &step{job: job, number: number, name: q.SiteName})
+		steps = append(steps, &step{job: job, number: number, name: q.SiteName, table: q.table})
 	}
 	q.ask(func(add adder) {
 		for _, n := range q.nodes {
@@ -303,16 +307,16 @@ func (q *Inquiry) fetchSteps(job string, numbers []uint64) []*step {
 
 // callRoll finds which hosts the step had. An earlier run of the same name may have had others, so the latest record of each site decides.
 func (s *step) callRoll(nodes []*node) {
+	// A site that replays a step was not in it, and does so long after.
+	if slices.ContainsFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Committed }) {
+		s.hosts = slices.DeleteFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Replayed || p.Outcome == trace.Excluded })
+	}
 	var latest [mesh.MaxSites]*part
 	byBeginning := func(a, b *part) int { return a.at(a.Began).Compare(b.at(b.Began)) }
 	for _, p := range s.hosts {
 		if latest[p.Site] == nil || byBeginning(p, latest[p.Site]) > 0 {
 			latest[p.Site] = p
 		}
-	}
-	// A site that replays a step was not in it, and does so long after.
-	if slices.ContainsFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Committed }) {
-		s.hosts = slices.DeleteFunc(s.hosts, func(p *part) bool { return p.Outcome == trace.Replayed || p.Outcome == trace.Excluded })
 	}
 	last := slices.MaxFunc(s.hosts, byBeginning)
 	s.members = last.Members.With(last.Site)

@@ -13,8 +13,8 @@ AUDIT ?=
 # The simulator's long campaign.
 SEEDS ?= 100000
 FIRST ?= 1
-# The networks of make corpus. Seeds below 1000 are for tuning, and the rest for reporting.
-CORPUS ?= 350
+# The networks of each family in make corpus. Seeds below 1000 are for tuning, and the rest for reporting.
+CORPUS ?= 220
 CORPUS_FIRST ?= 1000
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000

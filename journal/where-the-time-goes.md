@@ -37,7 +37,7 @@ Most other hosts of its site had long finished. It had sent about as much as the
 Had it been a leaf of every tree at the same rates, it would have finished after about 2.8 s (an estimate). To gain more it must own fewer bytes, or spend less on each.
 The first host's step log named another site than the slow host's in all eleven.
 
-**Why the first half took 2.5 s** was not shown. These are signs:
+**Why the first half took 2.5 s** was not shown. [A model](uneven-machines.md#why-the-first-half-took-25-s) later gave the same figures from relays that were nearly full, and unequal. These are signs:
 - Links carried 75 to 95 of their 127 Gbit/s in mid-step.
 - 28,600 messages were sent again in a step of some 520,000 chunks.
 - Relays were called sick about 50 times a run. Up to ten of the 30 links were called shared, though they had no tenants; their shapers give each machine a queue of its own.

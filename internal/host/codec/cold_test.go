@@ -2,39 +2,84 @@ package codec
 
 import (
 	"bytes"
+	"flag"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"syscall"
 	"testing"
 
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
-// cold returns a source of copies of b, each of which has long left the caches, as in a real step.
-func cold(b []byte) func() []byte {
-	const copies = 2048
-	all, order, turn := bytes.Repeat(b, copies), rand.Perm(copies), 0
+var samplePath = flag.String("sample", "", "a file of real gradients in little-endian f32, to use in place of the lab's in BenchmarkColdSlice")
+
+// cold returns a source of slices of copies of b, in the same order for every b of a length. Each has long left the caches, as in a real step.
+func cold(b []byte, size int) func() []byte {
+	all, turn := bytes.Repeat(b, 128<<20/len(b)), 0
+	order := rand.New(rand.NewPCG(1, 2)).Perm(len(all) / size)
 	return func() []byte {
 		turn++
-		return all[order[turn%copies]*len(b):][:len(b)]
+		return all[order[turn%len(order)]*size:][:size]
 	}
 }
 
-func BenchmarkColdSlice(b *testing.B) {
-	tr, w, room := chainOf(Lossless, tensor.F32), new(Worker), make([]byte, wire.ChunkSize)
-	own, rooms, dst := cold(tr.inputs[0]), cold(room), cold(room)
-	up, _, _ := w.Partial(room, &Sum{Slice: tr.Slice, Own: tr.inputs[1]})
-	partials := [][]byte{body(up)}
-	down, _, _ := w.Total(dst(), room, &Sum{Slice: tr.Slice, Own: own(), Partials: partials}, 1)
-	result := body(down)
-	run := func(name string, stage func()) {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(wire.ChunkSize)
-			for b.Loop() {
-				stage()
-			}
-		})
+// twoInputs returns two sites' gradients, of so many bytes each.
+func twoInputs(b *testing.B, t tensor.DType, size int) (inputs [2][]byte) {
+	for site := range inputs {
+		inputs[site] = make([]byte, size)
+		if *samplePath == "" {
+			format, _ := gradient.ParseFormat(t.String())
+			gradient.NewStep(format, gradient.Floats, 2, 1, 0).Fill(inputs[site], 0, site)
+			continue
+		}
+		sample, err := os.ReadFile(*samplePath)
+		if err != nil {
+			b.Fatal(err)
+		}
+		tensor.Narrow(inputs[site], sample[site*len(sample)/8*4:][:size/t.Size()*4], t)
 	}
-	run("leaf", func() { _, _, _ = w.Partial(rooms(), &Sum{Slice: tr.Slice, Own: own()}) })
-	run("root", func() { _, _, _ = w.Total(dst(), rooms(), &Sum{Slice: tr.Slice, Own: own(), Partials: partials}, 1) })
-	run("receive", func() { _, _ = w.Unpack(dst(), result, tr.Slice) })
+	return inputs
+}
+
+func processorTime() float64 {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return float64(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// Tensors and frames to be sent are cold. Chunks that have come are warm, as they have just been opened,
+// and are of several slices, so that the processor cannot learn their branches.
+func BenchmarkColdSlice(b *testing.B) {
+	for _, dtype := range types {
+		for _, size := range []int{wire.ChunkSize, 4 << 10} {
+			const kinds = 8
+			s, w, room := Slice{Type: dtype}, new(Worker), make([]byte, size)
+			inputs := twoInputs(b, dtype, kinds*wire.ChunkSize)
+			own, rooms, dst := cold(inputs[0], size), cold(room, size), cold(room, size)
+			var partials, results [kinds][]byte
+			for i := range kinds {
+				up, _, _ := w.Partial(room, &Sum{Slice: s, Own: inputs[1][i*wire.ChunkSize:][:size]})
+				partials[i] = body(up)
+				down, _, _ := w.Total(dst(), room, &Sum{Slice: s, Own: own(), Partials: partials[i:][:1]}, 2)
+				results[i] = body(down)
+			}
+			run := func(name string, stage func(kind int)) {
+				b.Run(fmt.Sprintf("%v/%dKiB/%s", dtype, size>>10, name), func(b *testing.B) {
+					began, done := processorTime(), 0
+					for ; b.Loop(); done++ {
+						stage(done % kinds)
+					}
+					b.ReportMetric((processorTime()-began)/float64(done*size), "CPU-s/GB")
+				})
+			}
+			run("leaf", func(int) { _, _, _ = w.Partial(rooms(), &Sum{Slice: s, Own: own()}) })
+			run("root", func(i int) {
+				_, _, _ = w.Total(dst(), rooms(), &Sum{Slice: s, Own: own(), Partials: partials[i:][:1]}, 2)
+			})
+			run("receive", func(i int) { _, _ = w.Unpack(dst(), results[i], s) })
+		}
+	}
 }

@@ -3,6 +3,7 @@ package tensor
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // Lanes is how many sums a Check keeps. Element i goes to lane i mod Lanes.
@@ -27,11 +28,7 @@ type laneSums struct{ sums, magnitudes [Lanes]float64 }
 // CheckOf returns the check of an array.
 func CheckOf(data []byte, t DType) Check {
 	var l laneSums
-	if t == F32 {
-		l.add(data)
-	} else {
-		l.addNarrow(data, t)
-	}
+	l.add(data, t)
 	c := Check{Sums: l.sums}
 	for _, magnitude := range l.magnitudes {
 		c.Magnitude = max(c.Magnitude, magnitude)
@@ -42,19 +39,17 @@ func CheckOf(data []byte, t DType) Check {
 	return c
 }
 
-// addNarrow adds elements of 16 bits.
-func (l *laneSums) addNarrow(data []byte, t DType) {
-	var wide [4 * blockLen]byte
-	for at := 0; at < len(data); at += 2 * blockLen {
-		l.add(Widen(wide[:], data[at:min(at+2*blockLen, len(data))], t))
-	}
-}
+func (l *laneSums) add(data []byte, t DType) { l.addPortable(data[l.addFast(data, t):], t) }
 
-func (l *laneSums) addPortable(f32 []byte) {
-	for i := range len(f32) / 4 {
-		v := float64(getF32(f32[4*i:]))
-		l.sums[i%Lanes] += v
-		l.magnitudes[i%Lanes] += math.Abs(v)
+func (l *laneSums) addPortable(data []byte, t DType) {
+	var wide [4 * portableLen]byte
+	for piece := range slices.Chunk(data, portableLen*t.Size()) {
+		f32 := Widen(wide[:], piece, t)
+		for i := range len(f32) / 4 {
+			v := float64(getF32(f32[4*i:]))
+			l.sums[i%Lanes] += v
+			l.magnitudes[i%Lanes] += math.Abs(v)
+		}
 	}
 }
 
@@ -76,25 +71,9 @@ func (c *Check) Add(term Term, data *Check) {
 type Rounding struct {
 	Clamped bool // see Sum
 
-	before, after laneSums
-	wide          bool // some sum was not finite in float32, so the account is not complete
-	unkept        bool // nobody will read it
+	lost [Lanes]float64
+	wide bool // some sum was out of range, so the account is not complete
 }
-
-// note accounts for a block. It rounds the sums afresh, by other code than the adder's,
-// so that a fault in the adder's own rounding does not explain itself.
-func (r *Rounding) note(b *block, t DType) {
-	if t == F32 || r.unkept {
-		return
-	}
-	var narrow [2 * blockLen]byte
-	sums := b.bytes()
-	r.before.add(sums)
-	Narrow(narrow[:], sums, t)
-	r.after.addNarrow(narrow[:], t)
-}
-
-func (r *Rounding) lost(lane int) float64 { return r.before.sums[lane] - r.after.sums[lane] }
 
 // Explains reports whether an array of so many elements, whose check is result,
 // could be the sum of so many terms, whose checks add up to c, over divisor.
@@ -118,7 +97,7 @@ func (c *Check) Explains(result *Check, r *Rounding, t DType, elements, terms, d
 		allowed += by * (t.Unit()*result.Magnitude + perLane*t.Least())
 	}
 	for i, sum := range result.Sums {
-		if !(math.Abs(by*(sum+r.lost(i))-c.Sums[i]) <= margin*allowed) {
+		if !(math.Abs(by*(sum+r.lost[i])-c.Sums[i]) <= margin*allowed) {
 			return false
 		}
 	}

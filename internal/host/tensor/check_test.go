@@ -45,15 +45,18 @@ func bell(r *rand.Rand, dtype DType, elements int) []byte {
 	return b
 }
 
-func TestLaneSumsMatchTheirPortableTwin(t *testing.T) {
-	r := rand.New(rand.NewPCG(3, 4))
-	for elements := range 200 {
-		values := bell(r, F32, elements)
-		var fast, slow laneSums
-		fast.add(values)
-		slow.addPortable(values)
-		if fast != slow {
-			t.Fatalf("%d elements: %v, and its twin %v", elements, fast, slow)
+func TestTheAccountRoundsAsTheAdderDoes(t *testing.T) {
+	for _, dtype := range []DType{BF16, F16} {
+		var narrow [2]byte
+		for high := range uint32(1 << 20) { // so the lowest bit that is set is at or below that of every tie
+			for _, bits := range []uint32{high<<12 - 1, high << 12, high<<12 + 1} {
+				f := math.Float32frombits(bits)
+				put(narrow[:], dtype, f)
+				want := get(narrow[:], dtype)
+				if inRange := bits&^signBit < outOfRange[dtype]; inRange != finite(want) || inRange && roundAfresh(f, dtype) != want {
+					t.Fatalf("%v: %#x rounds to %g, but afresh to %g; in range: %v", dtype, bits, want, roundAfresh(f, dtype), inRange)
+				}
+			}
 		}
 	}
 }

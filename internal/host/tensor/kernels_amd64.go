@@ -19,16 +19,29 @@ func whole(n, step int) int {
 	return n / step * step
 }
 
-func (l *laneSums) add(f32 []byte) {
-	done := whole(len(f32), 4*Lanes)
+// addFast does what it can of add, and returns how many bytes that was.
+func (l *laneSums) addFast(data []byte, t DType) (done int) {
+	done = whole(len(data), Lanes*t.Size())
 	switch {
 	case done == 0:
 	case useAVX512:
-		addLanesAVX512(l, f32[:done])
+		addLanesAVX512(l, data[:done], t)
 	default:
-		addLanesAVX2(l, f32[:done])
+		addLanesAVX2(l, data[:done], t)
 	}
-	l.addPortable(f32[done:])
+	return done
+}
+
+// addFast does what it can of add, and returns how many bytes that was. The kernels take two registers at a time.
+func (a *adder) addFast(out []byte, at int) (done int, inRange bool) {
+	done = whole(len(out), 2*Lanes*a.t.Size())
+	switch {
+	case done == 0:
+		return 0, true
+	case useAVX512:
+		return done, sumAVX512(a, out[:done], at)
+	}
+	return done, sumAVX2(a, out[:done], at)
 }
 
 // widenFast does what it can of Widen, and returns how many bytes of src that was.
@@ -57,48 +70,19 @@ func narrowFast(dst, f32 []byte, t DType) (done int) {
 	return done
 }
 
-func (b *block) add(src []byte, t DType, scale float32) {
-	switch first := &src[:blockLen*t.Size()][0]; {
-	case !useAVX2:
-		b.addPortable(src, t, scale)
-	case t == F32:
-		addF32AVX2(b, first, scale)
-	case t == BF16:
-		addBF16AVX2(b, first, scale)
-	default:
-		addF16AVX2(b, first, scale)
-	}
-}
-
-func (b *block) divide(by float32) {
-	if useAVX2 {
-		divideAVX2(b, by)
-	} else {
-		b.dividePortable(by)
-	}
-}
-
-// storeFast rounds the block into dst, if it reports true. F16 has only one instruction, which is Narrow's.
-func (b *block) storeFast(dst []byte, t DType) bool {
-	if useAVX2 && t == BF16 {
-		storeBF16AVX2(b, (*[2 * blockLen]byte)(dst))
-	}
-	return useAVX2 && t == BF16
-}
-
-// carriesFast does what it can of allFinite's search, and returns how many bytes of p that was.
-func carriesFast(p []byte, mask, ones, signs uint64) (found bool, done int) {
-	done = whole(len(p), 32)
-	return done > 0 && carriesAVX2(p[:done], mask, ones, signs), done
-}
-
 // None of these takes an empty slice.
 
 //go:noescape
-func addLanesAVX2(l *laneSums, f32 []byte)
+func addLanesAVX2(l *laneSums, data []byte, t DType)
 
 //go:noescape
-func addLanesAVX512(l *laneSums, f32 []byte)
+func addLanesAVX512(l *laneSums, data []byte, t DType)
+
+//go:noescape
+func sumAVX2(a *adder, out []byte, at int) (inRange bool)
+
+//go:noescape
+func sumAVX512(a *adder, out []byte, at int) (inRange bool)
 
 //go:noescape
 func widenBF16AVX2(f32, src []byte)
@@ -111,23 +95,3 @@ func narrowBF16AVX2(dst, f32 []byte)
 
 //go:noescape
 func narrowF16AVX2(dst, f32 []byte)
-
-//go:noescape
-func addF32AVX2(b *block, src *byte, scale float32)
-
-//go:noescape
-func addF16AVX2(b *block, src *byte, scale float32)
-
-//go:noescape
-func addBF16AVX2(b *block, src *byte, scale float32)
-
-//go:noescape
-func divideAVX2(b *block, by float32)
-
-//go:noescape
-func carriesAVX2(p []byte, mask, ones, signs uint64) bool
-
-// A NaN stays one: that of a sum of bfloat16s has no bits in the half that rounding could carry from.
-//
-//go:noescape
-func storeBF16AVX2(b *block, dst *[2 * blockLen]byte)

@@ -12,7 +12,7 @@ func TestEverySumRepeatsAndNoDamagedOneDoes(t *testing.T) {
 		if !dtype.Valid() {
 			continue
 		}
-		sum, spare := make([]byte, 1000*dtype.Size()), make([]byte, 1000*dtype.Size())
+		sum, spare := make([]byte, 5000*dtype.Size()), make([]byte, 5000*dtype.Size())
 		terms := make([]Term, 3)
 		for i := range terms {
 			terms[i].Data = make([]byte, len(sum))
@@ -26,7 +26,7 @@ func TestEverySumRepeatsAndNoDamagedOneDoes(t *testing.T) {
 			if !Repeats(sum, spare, terms, dtype, divisor) {
 				t.Errorf("%v: %s does not repeat", dtype, name)
 			}
-			sum[len(sum)/2] ^= 1
+			sum[r.Uint64()%uint64(len(sum))] ^= 1
 			if Repeats(sum, spare, terms, dtype, divisor) {
 				t.Errorf("%v: %s repeats with a bit flipped", dtype, name)
 			}

@@ -4,17 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"unsafe"
-
-	"github.com/braid-net/braid/internal/proto/memory"
 )
 
-// blockLen elements are summed at a time: few enough that the running sums
-// stay in the first-level cache while every source streams past them.
-const blockLen = 512
-
-// block holds the running sums of one stretch of the arrays.
-type block [blockLen]float32
+// blockLen elements are summed at a time: enough to hide the cost of calling a kernel,
+// and few enough that a repeated sum is compared while it is in the first-level cache.
+const blockLen = 2048
 
 // Term is an array to be added. Its values are those in Data times 2^Shift, so
 // it can hold a partial sum that is beyond its type's range.
@@ -36,7 +30,7 @@ func (t Term) factor() int { return max(int(t.Weight), 1) << t.Shift }
 //
 // The slices need no alignment, and dst must not overlap a term. Sum panics
 // unless they all have the same length, a whole number of elements. It borrows
-// its arguments and does not allocate.
+// its arguments, and does not allocate for up to usualTerms terms.
 //
 // A divisor above 1 makes it an average, which cannot be out of range. Yet with large
 // weights the terms' own rounding can take it there: it is then the largest value
@@ -68,16 +62,50 @@ func Partial(dst []byte, terms []Term, t DType) (shift uint8, r Rounding) {
 	}
 }
 
-// Repeats adds the terms again, into spare, and reports whether that gives the very bits that Sum gave with this divisor.
-// For what Partial gave, the divisor is 2 to the power of its shift.
+// Repeats adds the terms again, and reports whether that gives the very bits that Sum gave with this divisor.
+// For what Partial gave, the divisor is 2 to the power of its shift. Spare is working memory, as long as sum.
 func Repeats(sum, spare []byte, terms []Term, t DType, divisor int) bool {
-	unkept := Rounding{unkept: true}
-	unkept.sum(spare, terms, t, max(divisor, 1), divisor > 1)
-	return bytes.Equal(sum, spare)
+	divisor = max(divisor, 1)
+	if !needsAdder(sum, terms, t, divisor) {
+		sumPlainly(spare, terms, t, divisor, divisor > 1)
+		return bytes.Equal(sum, spare)
+	}
+	var room [usualTerms]source
+	a, stride := newAdder(room[:0], terms, t, divisor), blockLen*t.Size()
+	for at := 0; at < len(sum); at += stride {
+		again := spare[:min(stride, len(sum)-at)]
+		if !a.add(again, at) {
+			sumAgainWide(again, terms, at, t, divisor, divisor > 1)
+		}
+		if !bytes.Equal(again, sum[at:][:len(again)]) {
+			return false
+		}
+	}
+	return true
 }
 
 // sum reports whether some finite result was out of range. That is infinite, unless clamp is set.
 func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
+	if !needsAdder(dst, terms, t, divisor) {
+		return sumPlainly(dst, terms, t, divisor, clamp)
+	}
+	var room [usualTerms]source
+	a, stride := newAdder(room[:0], terms, t, divisor), blockLen*t.Size()
+	a.accounts = t != F32
+	for at := 0; at < len(dst); at += stride {
+		out := dst[at:min(at+stride, len(dst))]
+		if a.add(out, at) {
+			r.lost = a.lost
+		} else {
+			a.lost, r.wide = r.lost, true
+			overflowed = sumAgainWide(out, terms, at, t, divisor, clamp) || overflowed
+		}
+	}
+	return overflowed
+}
+
+// needsAdder reports whether there are gradients to add or to scale. It panics if the lengths are wrong, since the kernels trust them.
+func needsAdder(dst []byte, terms []Term, t DType, divisor int) bool {
 	if !t.Valid() || len(dst)%t.Size() != 0 {
 		panic("tensor: destination is not a whole number of elements")
 	}
@@ -86,101 +114,23 @@ func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp boo
 			panic("tensor: source and destination differ in length")
 		}
 	}
-	if len(terms) == 0 {
+	return t.Gradient() && len(terms) > 0 && !isCopy(terms, divisor)
+}
+
+func isCopy(terms []Term, divisor int) bool { return len(terms) == 1 && divisor == terms[0].factor() }
+
+// sumPlainly is sum for all that needs no adder.
+func sumPlainly(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
+	switch {
+	case len(terms) == 0:
 		clear(dst)
-		return false
-	}
-	if len(terms) == 1 && divisor == terms[0].factor() {
+	case isCopy(terms, divisor):
 		copy(dst, terms[0].Data)
-		return false
-	}
-	if !t.Gradient() {
+	default:
 		return combine(dst, terms, t, divisor, clamp)
 	}
-	var sums block
-	stride := blockLen * t.Size()
-	for at := 0; at < len(dst); at += stride {
-		out := dst[at:min(at+stride, len(dst))]
-		memory.Fetch(dst[min(at+2*stride, len(dst)):min(at+3*stride, len(dst))])
-		if len(out) == stride {
-			sums.sumWhole(out, terms, at, t, divisor)
-		} else {
-			sums.sumPadded(out, terms, at, t, divisor)
-		}
-		if allFinite(out, t) {
-			r.note(&sums, t)
-		} else {
-			r.wide = true
-			overflowed = sumAgainWide(out, terms, at, t, divisor, clamp) || overflowed
-		}
-	}
-	return overflowed
+	return false
 }
-
-// sumWhole sums the block that begins at byte at of each term.
-func (b *block) sumWhole(out []byte, terms []Term, at int, t DType, divisor int) {
-	b.reset()
-	for _, term := range terms {
-		b.add(term.Data[at:], t, float32(term.factor()))
-	}
-	b.store(out, t, divisor)
-}
-
-// sumPadded is sumWhole for the last stretch. It goes through a padded copy,
-// because the kernels take whole blocks, which frees them of bounds checks.
-func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int) {
-	var padded [4 * blockLen]byte
-	b.reset()
-	for _, term := range terms {
-		copy(padded[:], term.Data[at:])
-		b.add(padded[:], t, float32(term.factor()))
-	}
-	b.store(padded[:], t, divisor)
-	copy(out, padded[:])
-}
-
-// addPortable adds the first blockLen elements of src, times a scale.
-func (b *block) addPortable(src []byte, t DType, scale float32) {
-	var wide [4 * blockLen]byte
-	f32 := (*[4 * blockLen]byte)(Widen(wide[:], src[:blockLen*t.Size()], t))
-	for i := range b {
-		b[i] += float32(getF32(f32[4*i:4*i+4]) * scale) // the conversion forbids fusing, which only some processors do
-	}
-}
-
-// store divides the sums and rounds them into the first blockLen elements of dst.
-// It must not round as Narrow's kernels do, since those check it: see Rounding.note.
-func (b *block) store(dst []byte, t DType, divisor int) {
-	if divisor > 1 {
-		b.divide(float32(divisor))
-	}
-	switch {
-	case t == F32:
-		copy(dst, b.bytes())
-	case !b.storeFast(dst, t):
-		narrowPortable(dst[:2*blockLen], b.bytes(), t)
-	}
-}
-
-func (b *block) dividePortable(by float32) {
-	for i := range b {
-		b[i] /= by
-	}
-}
-
-// bytes returns the block as F32. Every processor that Braid runs on is little-endian.
-func (b *block) bytes() []byte { return (*[4 * blockLen]byte)(unsafe.Pointer(b))[:] }
-
-// negativeZeros is the identity of addition. Positive zero is not: it would
-// lose the sign of a sum of negative zeros.
-var negativeZeros = func() (b block) {
-	for i := range b {
-		b[i] = math.Float32frombits(signBit)
-	}
-	return b
-}()
-
-func (b *block) reset() { *b = negativeZeros }
 
 func getF32(p []byte) float32    { return math.Float32frombits(binary.LittleEndian.Uint32(p)) }
 func putF32(p []byte, f float32) { binary.LittleEndian.PutUint32(p, math.Float32bits(f)) }

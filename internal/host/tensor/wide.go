@@ -5,33 +5,6 @@ import (
 	"math"
 )
 
-// exponents has, for each type, the exponent bits of all the elements in eight bytes.
-var exponents = [...]uint64{F32: 0x7f800000_7f800000, BF16: 0x7f80_7f80_7f80_7f80, F16: 0x7c00_7c00_7c00_7c00}
-
-// allFinite reports whether p holds no infinity and no NaN. Those have an exponent
-// of all ones, so adding one to it carries into the place of the sign.
-func allFinite(p []byte, t DType) bool {
-	mask := exponents[t]
-	ones, signs := mask&^(mask<<1), mask<<1&^mask
-	found, done := carriesFast(p, mask, ones, signs)
-	if found {
-		return false
-	}
-	p = p[done:]
-	le := binary.LittleEndian
-	var carries uint64
-	for ; len(p) >= 32; p = p[32:] {
-		carries |= (le.Uint64(p)&mask + ones) | (le.Uint64(p[8:])&mask + ones) |
-			(le.Uint64(p[16:])&mask + ones) | (le.Uint64(p[24:])&mask + ones)
-	}
-	for ; len(p) > 0; p = p[t.Size():] {
-		if !finite(get(p, t)) {
-			return false
-		}
-	}
-	return carries&signs == 0
-}
-
 func finite(f float32) bool { return math.Float32bits(f)&infinity != infinity }
 
 // sumAgainWide replaces each element of out that is not finite by its sum in

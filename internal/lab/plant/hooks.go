@@ -22,10 +22,7 @@ var hooks = []hook{
 	{file: "host/codec/sum.go", at: "len(values) == 0 || !t.Gradient()", after: " || unchecked()"},
 	{file: "host/codec/sum.go", at: "len(s.Own) == 0 || !s.Type.Gradient()", after: " || unchecked()"},
 	{file: "host/codec/sum.go", at: "if len(exact) == 0", after: " || unchecked()"},
-	{file: "host/tensor/check.go", at: "var narrow ", before: `if plant.On(plant.Unchecked) {
-			return
-		}
-		`},
+	{file: "host/tensor/sum.go", at: "a.accounts = t != F32", after: " && !plant.On(plant.Unchecked)"},
 	{file: "host/reduce/review.go", at: "for a.reviewIsDue()", before: `if plant.On(plant.Unchecked) {
 			a.unreviewed = nil
 		}

@@ -53,7 +53,7 @@ func TestTheAccountRoundsAsTheAdderDoes(t *testing.T) {
 				f := math.Float32frombits(bits)
 				put(narrow[:], dtype, f)
 				want := get(narrow[:], dtype)
-				if inRange := bits&^signBit < outOfRange[dtype]; inRange != finite(want) || inRange && roundAfresh(f, dtype) != want {
+				if inRange := bits&^signBit < outOfRange[dtype]; inRange != finite(want) || (inRange && roundAfresh(f, dtype) != want) {
 					t.Fatalf("%v: %#x rounds to %g, but afresh to %g; in range: %v", dtype, bits, want, roundAfresh(f, dtype), inRange)
 				}
 			}

@@ -16,7 +16,8 @@ func eachInstructionSet(t *testing.T, test func(t *testing.T, portably func(func
 	defer func() { useAVX512 = hasAVX512 }()
 	for _, name := range []string{"AVX2", "AVX-512"} {
 		t.Run(name, func(t *testing.T) {
-			if useAVX512 = name == "AVX-512"; !hasAVX2 || useAVX512 && !hasAVX512 {
+			useAVX512 = name == "AVX-512"
+			if !hasAVX2 || (useAVX512 && !hasAVX512) {
 				t.Skip("this processor does not have it")
 			}
 			test(t, func(do func()) {

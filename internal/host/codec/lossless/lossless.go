@@ -5,12 +5,14 @@
 // left out. Each half of any other word is rotated left by one bit, which puts the exponent
 // of an f32 or a bf16 into a byte of its own, and the word's four bytes
 // go to four planes. A plane is stored as it is, or as one value, or through a
-// cascade of sieves (plane.go). So random mantissas cost only a copy, and a low half of
-// zeros costs nothing.
+// cascade of sieves (plane.go). So a low half of zeros costs nothing.
 //
 //	code     = section... tail      the tail is what does not fill a group, as it is
-//	section  = 0 plane*4            no group is zero
-//	         | 1 bitmap plane*4     a bit for each group that is not
+//	section  = kind plane*4         no group is zero
+//	         | kind bitmap plane*4  a bit for each group that is not; the kind is odd
+//
+// The upper four bits of the kind mark planes that come before the others. The encoder marks those that look random.
+// Their places are then known at the start, so mantissas go between the array and the code in one pass, each way.
 //
 // The functions do not allocate, and keep nothing between calls.
 package lossless
@@ -28,18 +30,14 @@ const (
 	// sectionLen words stay in the first-level cache, and their tables take 0.04 bits each.
 	sectionLen  = 4096
 	sectionSize = 4 * sectionLen
-	// A plane has a group to spare, because the kernels read and write whole groups.
-	planeRoom = sectionLen + groupLen
-
-	// Overhead is how much longer than its input a buffer for Encode must be. The last section may begin when the code
-	// is as long as the input already. If it is of f16s it has six planes, and each may be longer than it was.
-	Overhead = sectionSize + 2*sectionLen + 6*maxExcess + 64
+	// A plane has two groups to spare, because the kernels read and write whole ones. That also keeps each plane aligned to a cache line.
+	planeRoom = sectionLen + 2*groupLen
 )
 
-// The kinds of section.
+// The parts of a section's kind.
 const (
-	dense = iota
-	sparse
+	sparse     = 1
+	firstShift = 4
 )
 
 // ErrMalformed is returned for input that does not decode.
@@ -47,10 +45,24 @@ var ErrMalformed = errors.New("lossless code is malformed")
 
 type plane [planeRoom]byte
 
+// planes says where each of a section's planes is: in a Coder, or in the code.
+type planes [4][]byte
+
+// from returns the planes' bytes for so many groups, from a group on.
+func (p *planes) from(group, count int) planes {
+	from, to := group*groupLen, (group+count)*groupLen
+	return planes{p[0][from:to], p[1][from:to], p[2][from:to], p[3][from:to]}
+}
+
 // Coder is working memory for one goroutine. The zero value is ready.
 type Coder struct {
 	planes [4]plane
 	spare  [2]plane
+	census census
+}
+
+func (c *Coder) own() planes {
+	return planes{c.planes[0][:], c.planes[1][:], c.planes[2][:], c.planes[3][:]}
 }
 
 // groups has a bit for each group of a section.
@@ -67,47 +79,90 @@ func (g *groups) run(from, count int) int {
 	return to
 }
 
-// Encode writes the code for src into dst and returns its length, unless it would
-// be longer than limit, which is at most len(src). If f16 is set it looks for
-// exponents of five bits. dst needs len(src)+Overhead bytes.
-func (c *Coder) Encode(dst, src []byte, f16 bool, limit int) (n int, ok bool) {
-	out := dst[:0]
-	for len(src) >= groupSize && len(out) <= limit {
+// Encode writes the code for src into dst and returns its length, unless it does not fit. Any
+// of dst may be spoilt, and it must not overlap src. If f16 is set it looks for exponents of five bits.
+func (c *Coder) Encode(dst, src []byte, f16 bool) (n int, ok bool) {
+	out := output{room: dst}
+	for len(src) >= groupSize && out.fits() {
 		size := min(len(src)/groupSize*groupSize, sectionSize)
-		out = c.appendSection(out, src[:size], f16)
+		c.writeSection(&out, src[:size], f16)
 		src = src[size:]
 	}
-	if len(out)+len(src) > limit {
+	out.put(src...)
+	if !out.fits() {
 		return 0, false
 	}
-	return len(append(out, src...)), true
+	return out.n, true
 }
 
-func (c *Coder) appendSection(out, src []byte, f16 bool) []byte {
-	count := len(src) / groupSize
-	present, kept := nonzeroGroups(src)
+func (c *Coder) writeSection(out *output, src []byte, f16 bool) {
+	count, to := len(src)/groupSize, c.own()
+	present, kept := groups{}, count
+	if mayBeSparse(src) {
+		present, kept = nonzeroGroups(src)
+	}
+	var first byte
 	if kept == count {
-		out = append(out, dense)
-		split(&c.planes, 0, src)
-	} else {
-		out = append(append(out, sparse), present[:]...)
-		for from, at := 0, 0; from < count; {
-			to := present.run(from, count)
-			if present.has(from) {
-				split(&c.planes, at, src[from*groupSize:to*groupSize])
-				at += (to - from) * groupLen
+		first = c.randomPlanes(src, f16)
+		out.put(first << firstShift)
+		for i := range to {
+			if first>>i&1 != 0 {
+				out.put(stored)
+				to[i] = out.take(count * groupLen)
 			}
-			from = to
+		}
+		if !out.fits() {
+			return
+		}
+		split(to.from(0, count), src)
+	} else {
+		out.put(sparse)
+		out.put(present[:]...)
+		for from, at := 0, 0; from < count; {
+			end := present.run(from, count)
+			if present.has(from) {
+				split(to.from(at, end-from), src[from*groupSize:end*groupSize])
+				at += end - from
+			}
+			from = end
 		}
 	}
 	for i := range c.planes {
-		if f16 && i%2 == 1 {
-			out = c.appendHalves(out, &c.planes[i], kept*groupLen)
-		} else {
-			out = appendPlane(out, &c.planes[i], kept*groupLen)
+		switch {
+		case first>>i&1 != 0:
+		case halved(i, f16):
+			c.writeHalves(out, &c.planes[i], kept*groupLen)
+		default:
+			c.writePlane(out, &c.planes[i], kept*groupLen)
 		}
 	}
-	return out
+}
+
+func halved(plane int, f16 bool) bool { return f16 && plane%2 == 1 }
+
+// randomPlanes marks the planes of a section that looksRandom would pass over. It splits only the words that that looks at.
+func (c *Coder) randomPlanes(src []byte, f16 bool) (random byte) {
+	step, to := 4*glanceStep(len(src)/4), c.own()
+	for i := range glanceLen {
+		*(*[4]byte)(c.spare[0][4*i:]) = [4]byte(src[i*step:])
+	}
+	split(to.from(0, glanceLen/groupLen), c.spare[0][:4*glanceLen])
+	for i, p := range to {
+		if !halved(i, f16) && looksRandom(p[:glanceLen]) {
+			random |= 1 << i
+		}
+	}
+	return random
+}
+
+// mayBeSparse reports whether some group begins with zeros.
+func mayBeSparse(src []byte) bool {
+	for at := 0; at < len(src)-8; at += groupSize {
+		if [8]byte(src[at:at+8]) == [8]byte{} {
+			return true
+		}
+	}
+	return false
 }
 
 func nonzeroGroups(src []byte) (present groups, count int) {
@@ -136,14 +191,15 @@ func (c *Coder) Decode(dst, code []byte) error {
 }
 
 func (c *Coder) readSection(r *wire.Reader, dst []byte) {
-	count := len(dst) / groupSize
-	kind := r.U8()
-	if kind == dense {
-		c.readPlanes(r, count*groupLen)
-		merge(dst, &c.planes, 0)
+	count, kind := len(dst)/groupSize, r.U8()
+	first := kind >> firstShift
+	r.Require(kind&^sparse == first<<firstShift)
+	if kind&sparse == 0 {
+		if all := c.readPlanes(r, count*groupLen, first); r.Err() == nil {
+			merge(dst, all.from(0, count))
+		}
 		return
 	}
-	r.Require(kind == sparse)
 	var present groups
 	copy(present[:], r.Bytes(len(present)))
 	kept := 0
@@ -152,15 +208,15 @@ func (c *Coder) readSection(r *wire.Reader, dst []byte) {
 			kept++
 		}
 	}
-	c.readPlanes(r, kept*groupLen)
-	for from, at := 0, 0; from < count; {
-		to := present.run(from, count)
+	all := c.readPlanes(r, kept*groupLen, first)
+	for from, at := 0, 0; from < count && r.Err() == nil; {
+		end := present.run(from, count)
 		if present.has(from) {
-			merge(dst[from*groupSize:to*groupSize], &c.planes, at)
-			at += (to - from) * groupLen
+			merge(dst[from*groupSize:end*groupSize], all.from(at, end-from))
+			at += end - from
 		} else {
-			clear(dst[from*groupSize : to*groupSize])
+			clear(dst[from*groupSize : end*groupSize])
 		}
-		from = to
+		from = end
 	}
 }

@@ -82,16 +82,27 @@ func samples(t testing.TB) map[string]sample {
 	return all
 }
 
+// guarded returns n bytes at an offset, and a function that reports whether those around them are untouched.
+func guarded(n, offset int) (b []byte, intact func() bool) {
+	all := bytes.Repeat([]byte{0xa5}, offset+n+groupSize)
+	return all[offset:][:n], func() bool {
+		return bytes.Count(all[:offset], []byte{0xa5})+bytes.Count(all[offset+n:], []byte{0xa5}) == offset+groupSize
+	}
+}
+
 // roundTrip returns the length of src's code, or its own if it does not shrink.
 func roundTrip(t testing.TB, src []byte, f16 bool) int {
 	var c Coder
-	code := make([]byte, len(src)+Overhead)
-	n, ok := c.Encode(code, src, f16, len(src))
+	code, inRoom := guarded(len(src), len(src)%61)
+	n, ok := c.Encode(code, src, f16)
+	if !inRoom() {
+		t.Fatalf("the code of %d bytes has left its room", len(src))
+	}
 	if !ok {
 		return len(src)
 	}
-	back := bytes.Repeat([]byte{0xa5}, len(src))
-	if err := new(Coder).Decode(back, code[:n]); err != nil || !bytes.Equal(back, src) {
+	back, intact := guarded(len(src), n%64)
+	if err := new(Coder).Decode(back, code[:n]); err != nil || !intact() || !bytes.Equal(back, src) {
 		t.Fatalf("%d bytes did not come back: %v", len(src), err)
 	}
 	return n
@@ -128,19 +139,37 @@ func TestMisleadingSamplesStayWithinTheBuffer(t *testing.T) {
 func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	for range 500 {
-		src, values := make([]byte, groupSize*r.IntN(sectionLen/groupLen+1)), 1+r.IntN(256)
+		src, _ := guarded(groupSize*r.IntN(sectionLen/groupLen+1), r.IntN(64))
+		values := 1 + r.IntN(256)
 		for i := range src {
 			src[i] = byte(r.IntN(values))
 		}
 		n := len(src) / 4
 		var fast, slow [4]plane
-		split(&fast, 0, src)
-		splitPortable(&slow, 0, src)
-		back, slowBack := make([]byte, len(src)), make([]byte, len(src))
-		merge(back, &slow, 0)
-		mergePortable(slowBack, &slow, 0)
-		if fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
+		var apart planes
+		var intact [5]func() bool
+		for i := range apart {
+			apart[i], intact[i] = guarded(n, r.IntN(64))
+		}
+		split(apart, src)
+		splitPortable(planes{slow[0][:], slow[1][:], slow[2][:], slow[3][:]}, src)
+		for i := range apart {
+			copy(fast[i][:], apart[i])
+		}
+		back, slowBack := []byte(nil), make([]byte, len(src))
+		back, intact[4] = guarded(len(src), r.IntN(64))
+		merge(back, apart)
+		mergePortable(slowBack, apart)
+		strayed := slices.ContainsFunc(intact[:], func(intact func() bool) bool { return !intact() })
+		if strayed || fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
 			t.Fatal("the planes differ")
+		}
+		var counted, slowly census
+		part := apart[r.IntN(4)][r.IntN(n+1):]
+		survey(&counted, part, stride(len(part), sampleLen))
+		surveyPortable(&slowly, part, stride(len(part), sampleLen))
+		if counted != slowly {
+			t.Fatalf("the samples of %d bytes differ", len(part))
 		}
 		s := sieve{width: 1 + r.IntN(maxWidth)}
 		for code := 1; code < 1<<s.width; code++ {
@@ -162,8 +191,8 @@ func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	const size = 1030
 	for _, s := range samples(f) {
-		code := make([]byte, size+Overhead)
-		n, _ := new(Coder).Encode(code, s.data[:size], s.f16, size)
+		code := make([]byte, size)
+		n, _ := new(Coder).Encode(code, s.data[:size], s.f16)
 		f.Add(code[:n], uint16(size))
 	}
 	f.Fuzz(func(t *testing.T, code []byte, size uint16) {
@@ -178,10 +207,10 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkCode(b *testing.B) {
 	all := samples(b)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize+Overhead)
+		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize)
 		chunks, codes, coded := slices.Collect(slices.Chunk(s.data, chunkSize)), [][]byte(nil), 0
 		for _, chunk := range chunks {
-			n, _ := c.Encode(buffer, chunk, s.f16, len(chunk))
+			n, _ := c.Encode(buffer[:len(chunk)], chunk, s.f16)
 			codes = append(codes, bytes.Clone(buffer[:n]))
 			coded += cmp.Or(n, len(chunk))
 		}
@@ -196,7 +225,7 @@ func BenchmarkCode(b *testing.B) {
 				b.ReportMetric(float64(coded)/float64(len(s.data)), "ratio")
 			})
 		}
-		measure("encode", func(i int) { c.Encode(buffer, chunks[i], s.f16, len(chunks[i])) })
+		measure("encode", func(i int) { c.Encode(buffer[:len(chunks[i])], chunks[i], s.f16) })
 		measure("decode", func(i int) { _ = c.Decode(buffer[:len(chunks[i])], codes[i]) })
 	}
 }

@@ -1,6 +1,9 @@
 package lossless
 
-import "math/bits"
+import (
+	"bytes"
+	"math/bits"
+)
 
 const (
 	// sampleLen bytes of a plane rank its symbols almost as well as all of them.
@@ -15,19 +18,16 @@ const (
 // to keep to one column of a matrix.
 func stride(n, samples int) int { return n/samples | 1 }
 
-// looksRandom is a quick way to pass over mantissas.
+func glanceStep(n int) int { return max(stride(n, glanceLen)-2, 1) }
+
+// looksRandom is a quick way to pass over mantissas. It takes at least glanceLen bytes.
 func looksRandom(p []byte) bool {
-	var seen [4]uint64
-	step := max(stride(len(p), glanceLen)-2, 1)
-	for i := range min(glanceLen, len(p)) {
-		b := p[i*step]
-		seen[b/64] |= 1 << (b % 64)
+	var seen [256]byte
+	step := glanceStep(len(p))
+	for i := range glanceLen {
+		seen[p[i*step]] = 1
 	}
-	distinct := 0
-	for _, word := range seen {
-		distinct += bits.OnesCount64(word)
-	}
-	return distinct >= glanceRandom
+	return bytes.Count(seen[:], []byte{1}) >= glanceRandom
 }
 
 // tally is a symbol's count in a sample, above the symbol itself.
@@ -35,40 +35,42 @@ type tally uint32
 
 func (t tally) count() int { return int(t >> 8) }
 
-// rank returns the commonest symbols of every step'th byte, commonest first, and the sample's size.
-func rank(room *[maxRanked + 1]tally, p []byte, step int) (ranked []tally, sampled int) {
-	var counts [256]uint16
-	var seen [256 + 1]byte
-	distinct := 0
-	for i := 0; i < len(p); i += step {
-		b := p[i]
-		seen[distinct] = b
-		distinct += int(uint32(int32(counts[b])-1) >> 31) // 1 if it is new, without a branch to mispredict
-		counts[b]++
-		sampled++
-	}
+// census is how often each symbol is in a sample.
+type census struct {
+	counts [256]uint16
+	seen   [256 / 64]uint64 // a bit for each count that is not zero
+}
+
+// rank returns the commonest symbols of a sample, commonest first.
+func (c *census) rank(room *[maxRanked + 1]tally) []tally {
 	n := 0
-	for _, b := range seen[:distinct] {
-		t, at := tally(counts[b])<<8|tally(b), n
-		for ; at > 0 && room[at-1] < t; at-- {
-			room[at] = room[at-1]
+	for word := len(c.seen) - 1; word >= 0; word-- { // downward, exponents come nearly in order
+		for left := c.seen[word]; left != 0; {
+			bit := bits.Len64(left) - 1
+			left ^= 1 << bit
+			b := byte(64*word + bit)
+			t, at := tally(c.counts[b])<<8|tally(b), n
+			for ; at > 0 && room[at-1] < t; at-- {
+				room[at] = room[at-1]
+			}
+			room[at] = t
+			n = min(n+1, maxRanked)
 		}
-		room[at] = t
-		n = min(n+1, maxRanked)
 	}
-	return room[:n], sampled
+	return room[:n]
 }
 
 // plan appends the sieves that would code a sample of p in the fewest bits, as many
 // as there is room for. There are none if p is best stored.
-func plan(sieves []sieve, p []byte) []sieve {
+func (c *census) plan(sieves []sieve, p []byte) []sieve {
 	if len(p) < groupLen || looksRandom(p) {
 		return sieves
 	}
 	var room [maxRanked + 1]tally
 	step := stride(len(p), sampleLen)
-	ranked, sampled := rank(&room, p, step)
-	widths := bestWidths(ranked, sampled, step)
+	survey(c, p, step)
+	ranked := c.rank(&room)
+	widths := bestWidths(ranked, (len(p)+step-1)/step, step)
 	for i := 0; i < len(ranked) && widths[i] != stored && len(sieves) < cap(sieves); {
 		s := sieve{width: int(widths[i])}
 		for code := 1; code < 1<<s.width; code++ {

@@ -18,7 +18,7 @@ import (
 //	      | width symbols codes missed(2) plane
 //	      | halves plane plane        the top five bits of each byte, then the low three
 //
-// The codes of a group of 32 are w words, each holding one bit of all of them.
+// The codes are w rows, lowest bit first. A row has that bit of every code, and a word for each group of 32.
 const (
 	stored   = 0
 	maxWidth = 4 // 16 symbols are what one shuffle looks up
@@ -41,19 +41,20 @@ func groupsIn(n int) int { return (n + groupLen - 1) / groupLen }
 
 func codesSize(n, width int) int { return groupsIn(n) * width * groupLen / 8 }
 
-// appendPlane codes the first n bytes of p, and spoils them. A sample can
+// writePlane codes the first n bytes of p, and spoils them. A sample can
 // mislead, so the code may be longer than they are, but never by more than maxExcess.
-func appendPlane(out []byte, p *plane, n int) []byte {
+func (c *Coder) writePlane(out *output, p *plane, n int) {
 	var room [maxSieves]sieve
 	var planned []sieve
-	start, whole := len(out), n
+	start, whole := out.n, n
 	for used := 0; used < maxSieves && n > 0; used++ {
 		if bytes.Equal(p[:n-1], p[1:n]) {
-			return append(out, constant, p[0])
+			out.put(constant, p[0])
+			return
 		}
 		// A plan comes from a sample. If much has missed through it, the sample missed something.
 		if len(planned) == 0 && n > whole/16 {
-			planned = plan(room[:0], p[:n])
+			planned = c.census.plan(room[:0], p[:n])
 		}
 		if len(planned) == 0 {
 			break
@@ -61,48 +62,70 @@ func appendPlane(out []byte, p *plane, n int) []byte {
 		s := planned[0]
 		planned = planned[1:]
 		const mostFraming = 1<<maxWidth + 3
-		if len(out)-start+mostFraming+codesSize(n, s.width)+n > whole+maxExcess {
+		if out.n-start+mostFraming+codesSize(n, s.width)+n > whole+maxExcess {
 			break
 		}
-		out = append(append(out, byte(s.width)), s.symbols[1:1<<s.width]...)
-		codes := out[len(out):][:codesSize(n, s.width)]
+		out.put(byte(s.width))
+		out.put(s.symbols[1 : 1<<s.width]...)
+		codes := out.take(codesSize(n, s.width))
+		if !out.fits() {
+			return
+		}
 		for i := n; i%groupLen != 0; i++ {
 			p[i] = s.symbols[1]
 		}
 		n = sift(codes, p, s)
-		out = binary.LittleEndian.AppendUint16(out[:len(out)+len(codes)], uint16(n))
+		out.put(byte(n), byte(n>>8))
 	}
-	return append(append(out, stored), p[:n]...)
+	out.put(stored)
+	out.put(p[:n]...)
 }
 
 const lowThree = 0x0707070707070707
 
-// appendHalves codes a plane whose bytes are an f16's exponent and three bits of its mantissa.
-func (c *Coder) appendHalves(out []byte, p *plane, n int) []byte {
+// writeHalves codes a plane whose bytes are an f16's exponent and three bits of its mantissa.
+func (c *Coder) writeHalves(out *output, p *plane, n int) {
 	le, low := binary.LittleEndian, &c.spare[0]
 	for i := 0; i < n; i += 8 {
 		eight := le.Uint64(p[i:])
 		le.PutUint64(p[i:], eight&^lowThree)
 		le.PutUint64(low[i:], eight&lowThree)
 	}
-	return appendPlane(appendPlane(append(out, halves), p, n), low, n)
+	out.put(halves)
+	c.writePlane(out, p, n)
+	c.writePlane(out, low, n)
 }
 
-func (c *Coder) readPlanes(r *wire.Reader, n int) {
-	le := binary.LittleEndian
-	for i := range c.planes {
-		p, low, spare := &c.planes[i], &c.spare[0], &c.spare[1]
-		if ahead := *r; ahead.U8() != halves {
-			readPlane(r, p, spare, n, maxSieves)
-			continue
+// readPlanes decodes planes of n bytes, beginning with those that first marks. They are whole only if r has no error.
+func (c *Coder) readPlanes(r *wire.Reader, n int, first byte) (all planes) {
+	for _, marked := range [...]byte{first, ^first} {
+		for i := range all {
+			if marked>>i&1 != 0 {
+				all[i] = c.findPlane(r, &c.planes[i], n)
+			}
 		}
+	}
+	return all
+}
+
+// findPlane returns a stored plane where it lies in the code, and decodes any other into p.
+func (c *Coder) findPlane(r *wire.Reader, p *plane, n int) []byte {
+	le, low, spare := binary.LittleEndian, &c.spare[0], &c.spare[1]
+	switch ahead := *r; ahead.U8() {
+	case stored:
+		r.U8()
+		return r.Bytes(n)
+	case halves:
 		r.U8()
 		readPlane(r, p, spare, n, maxSieves)
 		readPlane(r, low, spare, n, maxSieves)
 		for i := 0; i < n; i += 8 {
 			le.PutUint64(p[i:], le.Uint64(p[i:])|le.Uint64(low[i:]))
 		}
+	default:
+		readPlane(r, p, spare, n, maxSieves)
 	}
+	return p[:n]
 }
 
 // readPlane decodes n bytes into p, through at most so many sieves.

@@ -50,36 +50,54 @@ func processorTime() float64 {
 	return float64(used.Utime.Nano() + used.Stime.Nano())
 }
 
-// Tensors and frames to be sent are cold. Chunks that have come are warm, as they have just been opened,
-// and are of several slices, so that the processor cannot learn their branches.
+// coldChunks is cold for chunks of any lengths.
+func coldChunks(chunks [][]byte) func() []byte {
+	var all [][]byte
+	for i := range 64 << 20 / len(chunks[0]) {
+		all = append(all, bytes.Clone(chunks[i%len(chunks)]))
+	}
+	turn := 0
+	rand.New(rand.NewPCG(3, 4)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return func() []byte {
+		turn++
+		return all[turn%len(all)]
+	}
+}
+
+// Each stage takes several different slices, so that the processor cannot learn their branches.
 func BenchmarkColdSlice(b *testing.B) {
 	for _, dtype := range types {
 		for _, size := range []int{wire.ChunkSize, 4 << 10} {
-			const kinds = 8
-			s, w, room := Slice{Type: dtype}, new(Worker), make([]byte, size)
-			inputs := twoInputs(b, dtype, kinds*wire.ChunkSize)
-			own, rooms, dst := cold(inputs[0], size), cold(room, size), cold(room, size)
-			var partials, results [kinds][]byte
-			for i := range kinds {
-				up, _, _ := w.Partial(room, &Sum{Slice: s, Own: inputs[1][i*wire.ChunkSize:][:size]})
-				partials[i] = body(up)
-				down, _, _ := w.Total(dst(), room, &Sum{Slice: s, Own: own(), Partials: partials[i:][:1]}, 2)
-				results[i] = body(down)
-			}
-			run := func(name string, stage func(kind int)) {
-				b.Run(fmt.Sprintf("%v/%dKiB/%s", dtype, size>>10, name), func(b *testing.B) {
-					began, done := processorTime(), 0
-					for ; b.Loop(); done++ {
-						stage(done % kinds)
-					}
-					b.ReportMetric((processorTime()-began)/float64(done*size), "CPU-s/GB")
-				})
-			}
-			run("leaf", func(int) { _, _, _ = w.Partial(rooms(), &Sum{Slice: s, Own: own()}) })
-			run("root", func(i int) {
-				_, _, _ = w.Total(dst(), rooms(), &Sum{Slice: s, Own: own(), Partials: partials[i:][:1]}, 2)
-			})
-			run("receive", func(i int) { _, _ = w.Unpack(dst(), results[i], s) })
+			b.Run(fmt.Sprintf("%v/%dKiB", dtype, size>>10), func(b *testing.B) { benchmarkStages(b, dtype, size) })
 		}
 	}
+}
+
+func benchmarkStages(b *testing.B, dtype tensor.DType, size int) {
+	const kinds = 8
+	s, w, room := Slice{Type: dtype}, new(Worker), make([]byte, size)
+	inputs := twoInputs(b, dtype, kinds*wire.ChunkSize)
+	own, rooms, dst := cold(inputs[0], size), cold(room, size), cold(room, size)
+	var partials, results [kinds][]byte
+	for i := range kinds {
+		up, _, _ := w.Partial(room, &Sum{Slice: s, Own: inputs[1][i*wire.ChunkSize:][:size]})
+		partials[i] = body(up)
+		down, _, _ := w.Total(dst(), room, &Sum{Slice: s, Own: own(), Partials: partials[i:][:1]}, 2)
+		results[i] = body(down)
+	}
+	partial, result := coldChunks(partials[:]), coldChunks(results[:])
+	run := func(name string, stage func()) {
+		b.Run(name, func(b *testing.B) {
+			began, done := processorTime(), 0
+			for ; b.Loop(); done++ {
+				stage()
+			}
+			b.ReportMetric((processorTime()-began)/float64(done*size), "CPU-s/GB")
+		})
+	}
+	run("leaf", func() { _, _, _ = w.Partial(rooms(), &Sum{Slice: s, Own: own()}) })
+	run("root", func() {
+		_, _, _ = w.Total(dst(), rooms(), &Sum{Slice: s, Own: own(), Partials: [][]byte{partial()}}, 2)
+	})
+	run("receive", func() { _, _ = w.Unpack(dst(), result(), s) })
 }

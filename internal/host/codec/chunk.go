@@ -7,6 +7,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec/quantize"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -87,8 +88,20 @@ type Worker struct {
 	decoded  []*[wire.ChunkSize]byte // its terms
 }
 
+// fetchPages asks for a little of each page of buffers that are about to be used, and have probably left the caches.
+// The processor then finds all those pages at once, where it would otherwise stall at each in turn.
+func fetchPages(buffers ...[]byte) {
+	const pageSize = 4 << 10
+	for _, b := range buffers {
+		for at := 0; at < len(b); at += pageSize {
+			memory.Fetch(b[at : at+1])
+		}
+	}
+}
+
 // Pack encodes, exactly, a result that is not a sum. Room is as long as the result.
 func (w *Worker) Pack(room, result []byte, s Slice) Chunk {
+	fetchPages(result)
 	c := Chunk{headSize: resultHead}
 	c.seal(s.Number, result)
 	w.encodeExactly(&c, room, result, s)
@@ -98,6 +111,7 @@ func (w *Worker) Pack(room, result []byte, s Slice) Chunk {
 // Unpack decodes a result into dst, and returns the chunk to pass on. Unless that is
 // Borrowed from dst, its payload lies in body.
 func (w *Worker) Unpack(dst, body []byte, s Slice) (Chunk, error) {
+	fetchPages(body, dst)
 	values, err := w.open(dst, body, resultHead, s)
 	if err != nil {
 		return Chunk{}, err

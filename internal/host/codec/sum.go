@@ -83,6 +83,9 @@ func (t *terms) alone(to task) bool {
 }
 
 func (w *Worker) reduce(s *Sum, to task) (c Chunk, culprit int, err error) {
+	fetchPages(s.Own)
+	fetchPages(s.Partials...)
+	fetchPages(to.dst, to.room)
 	var all terms
 	for i := range len(s.Partials) + 1 {
 		if i == s.OwnAt {

@@ -20,8 +20,8 @@ func splitPortable(to planes, src []byte) {
 	}
 }
 
-// mergePortable undoes splitPortable.
-func mergePortable(dst []byte, from planes) {
+// mergePortable undoes splitPortable. A kernel may fetch the last argument meanwhile, as much of it as dst is long.
+func mergePortable(dst []byte, from planes, _ []byte) {
 	n := len(dst) / 4
 	p0, p1, p2, p3 := from[0][:n], from[1][:n], from[2][:n], from[3][:n]
 	for i := range p0 {

@@ -36,7 +36,7 @@ func init() { useKernels(true) }
 func useKernels(wide bool) {
 	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {
 		split = func(to planes, src []byte) { splitAVX2(&to, src) }
-		merge = func(dst []byte, from planes) { mergeAVX2(dst, &from) }
+		merge = func(dst []byte, from planes, next []byte) { mergeAVX2(dst, &from, next) }
 		survey = surveyAVX2
 		sift = func(codes []byte, p *plane, s sieve) int { return siftAVX2(s.firstRow(codes), p, &s, &closeUp) }
 		unsift = func(p *plane, codes []byte, missed *plane, s sieve) int {
@@ -45,7 +45,7 @@ func useKernels(wide bool) {
 	}
 	if wide && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 {
 		split = func(to planes, src []byte) { splitAVX512(&to, src, &dealt) }
-		merge = func(dst []byte, from planes) { mergeAVX512(dst, &from, &gathered) }
+		merge = func(dst []byte, from planes, next []byte) { mergeAVX512(dst, &from, next, &gathered) }
 		sift = func(codes []byte, p *plane, s sieve) int {
 			var codeOf [256]uint8
 			s.list(&codeOf)
@@ -67,13 +67,13 @@ func surveyAVX2(c *census, p []byte, step int)
 func splitAVX2(to *planes, src []byte)
 
 //go:noescape
-func mergeAVX2(dst []byte, from *planes)
+func mergeAVX2(dst []byte, from *planes, next []byte)
 
 //go:noescape
 func splitAVX512(to *planes, src []byte, shuffle *[groupSize]byte)
 
 //go:noescape
-func mergeAVX512(dst []byte, from *planes, shuffle *[groupSize]byte)
+func mergeAVX512(dst []byte, from *planes, next []byte, shuffle *[groupSize]byte)
 
 //go:noescape
 func siftAVX2(row []byte, p *plane, s *sieve, shuffles *[256][8]byte) int

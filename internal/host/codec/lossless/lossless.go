@@ -21,6 +21,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -59,6 +60,7 @@ type Coder struct {
 	planes [4]plane
 	spare  [2]plane
 	census census
+	next   upcoming // only during a call
 }
 
 func (c *Coder) own() planes {
@@ -85,9 +87,10 @@ func (c *Coder) Encode(dst, src []byte, f16 bool) (n int, ok bool) {
 	out := output{room: dst}
 	for len(src) >= groupSize && out.fits() {
 		size := min(len(src)/groupSize*groupSize, sectionSize)
-		c.writeSection(&out, src[:size], f16)
+		c.writeSection(&out, src[:size], len(src)-size, f16)
 		src = src[size:]
 	}
+	c.next = nil
 	out.put(src...)
 	if !out.fits() {
 		return 0, false
@@ -95,7 +98,8 @@ func (c *Coder) Encode(dst, src []byte, f16 bool) (n int, ok bool) {
 	return out.n, true
 }
 
-func (c *Coder) writeSection(out *output, src []byte, f16 bool) {
+// writeSection is told how many bytes come after src.
+func (c *Coder) writeSection(out *output, src []byte, after int, f16 bool) {
 	count, to := len(src)/groupSize, c.own()
 	present, kept := groups{}, count
 	if mayBeSparse(src) {
@@ -127,6 +131,7 @@ func (c *Coder) writeSection(out *output, src []byte, f16 bool) {
 			from = end
 		}
 	}
+	c.next = out.peek(min(after, sectionSize) + len(src)/8) // about the rest of this section, and the next
 	for i := range c.planes {
 		switch {
 		case first>>i&1 != 0:
@@ -177,12 +182,15 @@ func nonzeroGroups(src []byte) (present groups, count int) {
 
 // Decode fills dst from its code. After an error dst holds anything.
 func (c *Coder) Decode(dst, code []byte) error {
+	memory.Fetch(code[:min(len(code), sectionSize)]) // each section's merge fetches the next
 	r := wire.NewReader(code)
 	for len(dst) >= groupSize && r.Err() == nil {
 		size := min(len(dst)/groupSize*groupSize, sectionSize)
+		c.next = dst[:size]
 		c.readSection(&r, dst[:size])
 		dst = dst[size:]
 	}
+	c.next = nil
 	if r.Err() != nil || r.Len() != len(dst) {
 		return ErrMalformed
 	}
@@ -196,7 +204,8 @@ func (c *Coder) readSection(r *wire.Reader, dst []byte) {
 	r.Require(kind&^sparse == first<<firstShift)
 	if kind&sparse == 0 {
 		if all := c.readPlanes(r, count*groupLen, first); r.Err() == nil {
-			merge(dst, all.from(0, count))
+			ahead := *r
+			merge(dst, all.from(0, count), ahead.Rest())
 		}
 		return
 	}
@@ -212,7 +221,7 @@ func (c *Coder) readSection(r *wire.Reader, dst []byte) {
 	for from, at := 0, 0; from < count && r.Err() == nil; {
 		end := present.run(from, count)
 		if present.has(from) {
-			merge(dst[from*groupSize:end*groupSize], all.from(at, end-from))
+			merge(dst[from*groupSize:end*groupSize], all.from(at, end-from), nil)
 			at += end - from
 		} else {
 			clear(dst[from*groupSize : end*groupSize])

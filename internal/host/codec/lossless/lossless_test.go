@@ -158,8 +158,8 @@ func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 		}
 		back, slowBack := []byte(nil), make([]byte, len(src))
 		back, intact[4] = guarded(len(src), r.IntN(64))
-		merge(back, apart)
-		mergePortable(slowBack, apart)
+		merge(back, apart, src)
+		mergePortable(slowBack, apart, nil)
 		strayed := slices.ContainsFunc(intact[:], func(intact func() bool) bool { return !intact() })
 		if strayed || fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
 			t.Fatal("the planes differ")

@@ -17,4 +17,7 @@ func (o *output) take(n int) []byte {
 	return o.room[o.n-n : o.n : o.n]
 }
 
+// peek returns up to n of the bytes that are still free.
+func (o *output) peek(n int) []byte { return o.room[min(o.n, len(o.room)):min(o.n+n, len(o.room))] }
+
 func (o *output) put(b ...byte) { copy(o.take(len(b)), b) }

@@ -54,8 +54,10 @@ func (c *Coder) writePlane(out *output, p *plane, n int) {
 		}
 		// A plan comes from a sample. If much has missed through it, the sample missed something.
 		if len(planned) == 0 && n > whole/16 {
+			c.next.fetch()
 			planned = c.census.plan(room[:0], p[:n])
 		}
+		c.next.fetch()
 		if len(planned) == 0 {
 			break
 		}
@@ -74,6 +76,7 @@ func (c *Coder) writePlane(out *output, p *plane, n int) {
 		for i := n; i%groupLen != 0; i++ {
 			p[i] = s.symbols[1]
 		}
+		c.next.fetch()
 		n = sift(codes, p, s)
 		out.put(byte(n), byte(n>>8))
 	}
@@ -117,19 +120,19 @@ func (c *Coder) findPlane(r *wire.Reader, p *plane, n int) []byte {
 		return r.Bytes(n)
 	case halves:
 		r.U8()
-		readPlane(r, p, spare, n, maxSieves)
-		readPlane(r, low, spare, n, maxSieves)
+		c.readPlane(r, p, spare, n, maxSieves)
+		c.readPlane(r, low, spare, n, maxSieves)
 		for i := 0; i < n; i += 8 {
 			le.PutUint64(p[i:], le.Uint64(p[i:])|le.Uint64(low[i:]))
 		}
 	default:
-		readPlane(r, p, spare, n, maxSieves)
+		c.readPlane(r, p, spare, n, maxSieves)
 	}
 	return p[:n]
 }
 
 // readPlane decodes n bytes into p, through at most so many sieves.
-func readPlane(r *wire.Reader, p, spare *plane, n, sieves int) {
+func (c *Coder) readPlane(r *wire.Reader, p, spare *plane, n, sieves int) {
 	switch kind := int(r.U8()); {
 	case kind == stored:
 		copy(p[:], r.Bytes(n))
@@ -147,7 +150,8 @@ func readPlane(r *wire.Reader, p, spare *plane, n, sieves int) {
 		if r.Err() != nil {
 			return
 		}
-		readPlane(r, spare, p, missed, sieves-1)
+		c.readPlane(r, spare, p, missed, sieves-1)
+		c.next.fetch()
 		r.Require(unsift(p, codes, spare, s) == missed)
 	default:
 		r.Require(false)

@@ -35,9 +35,15 @@ done:                          \
 	PREFETCHT0 512(R10)(AX*1); \
 	PREFETCHT0 512(R11)(AX*1)
 
+// R12 and R13 are the code that comes next, and its length.
 #define FETCH_WORDS \
-	PREFETCHT0 4096(SI); \
-	PREFETCHT0 (4096+64)(SI)
+	PREFETCHT0 4096(SI);              \
+	PREFETCHT0 (4096+64)(SI);         \
+	SUBQ       $const_groupSize, R13; \
+	JLT        fetched;               \
+	PREFETCHT0 (R12)(AX*4);           \
+	PREFETCHT0 64(R12)(AX*4);         \
+fetched:
 
 // Rotates each half word of Y left. It uses Y4.
 #define ROTATE(Y, left) \
@@ -90,11 +96,13 @@ TEXT ·splitAVX2(SB), NOSPLIT, $0-32
 	NEXT_GROUP
 	RET
 
-// func mergeAVX2(dst []byte, from *planes)
-TEXT ·mergeAVX2(SB), NOSPLIT, $0-32
+// func mergeAVX2(dst []byte, from *planes, next []byte)
+TEXT ·mergeAVX2(SB), NOSPLIT, $0-56
 	MOVQ           dst_base+0(FP), SI
 	MOVQ           dst_len+8(FP), CX
 	MOVQ           from+24(FP), BX
+	MOVQ           next_base+32(FP), R12
+	MOVQ           next_len+40(FP), R13
 	VBROADCASTI128 transpose<>(SB), Y8
 	PLANES(BX)
 	EACH_GROUP
@@ -140,12 +148,14 @@ TEXT ·splitAVX512(SB), NOSPLIT, $0-40
 	NEXT_GROUP
 	RET
 
-// func mergeAVX512(dst []byte, from *planes, shuffle *[groupSize]byte)
-TEXT ·mergeAVX512(SB), NOSPLIT, $0-40
+// func mergeAVX512(dst []byte, from *planes, next []byte, shuffle *[groupSize]byte)
+TEXT ·mergeAVX512(SB), NOSPLIT, $0-64
 	MOVQ         dst_base+0(FP), SI
 	MOVQ         dst_len+8(FP), CX
 	MOVQ         from+24(FP), BX
-	MOVQ         shuffle+32(FP), DX
+	MOVQ         next_base+32(FP), R12
+	MOVQ         next_len+40(FP), R13
+	MOVQ         shuffle+56(FP), DX
 	VMOVDQU64    (DX), Z8
 	VMOVDQU64    64(DX), Z9
 	PLANES(BX)

@@ -22,6 +22,7 @@ type stagedRelay struct {
 	silent       bool        // it runs, but nothing reaches it
 	secluded     bool        // nothing reaches it from other sites
 	disk, backup panel.Memory
+	anchor       panel.MemoryAnchor
 	delay        time.Duration // of each sync
 }
 
@@ -141,7 +142,7 @@ func (s *stage) wipes(sites ...mesh.Site) bool {
 
 // start begins a life.
 func (r *stagedRelay) start() {
-	s, cached := r.stage, r.disk
+	s, cached, anchor := r.stage, r.disk, r.anchor
 	s.lives++
 	var desk *panel.Desk
 	after := func(d time.Duration, do func()) {
@@ -163,11 +164,13 @@ func (r *stagedRelay) start() {
 		batch.Run()
 		after(r.delay*time.Duration(min(cached.Syncs-r.disk.Syncs, 1)), func() {
 			cached.Fault = r.disk.Fault
-			r.disk = cached
+			r.disk, r.anchor = cached, anchor
 			desk.Finish(time.Now(), batch)
 		})
 	}
-	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), badge.OfRelay(r.Site, r.Relay, s.lives), func() { after(0, work) })
+	acceptor := panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives)))
+	acceptor.Anchor = &anchor
+	desk = panel.NewDesk(acceptor, badge.OfRelay(r.Site, r.Relay, s.lives), func() { after(0, work) })
 	r.desk = desk
 	desk.SetFile(s.revision, s.relayIDs())
 	var tick func()

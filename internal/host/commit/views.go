@@ -226,7 +226,7 @@ func (v *Views) Move(now time.Time, newsOf func(mesh.Site) *ViewNews, draft func
 	if required && (stale || len(v.mover.Awaited()) > 0) {
 		wanted = v.liveVoters(v.Present.Sites(), newsOf)
 	}
-	moved := v.mover.Advance(now, v.dated(v.Present), wanted, required, v.Keeper.Vouched())
+	moved := v.mover.Advance(now, v.dated(v.Present), wanted, required, v.Keeper.Vouched)
 	if moved.Stamp().Oldest != v.Stamp.Oldest {
 		moved.State = draft().State
 	}

@@ -11,6 +11,7 @@ import (
 // So a second relay of that site must vouch for the job, or else most of a few at other sites (quorum.go).
 // One of them must also remember the run, so that the loss of every disk is not taken for the lack of a fence.
 // A fixed job does not ask that of other sites, as it would not if it ran on them.
+// Where no relay could vouch, as in a cluster of one, a life that follows a listed one speaks for itself (panel.Voter.Follows).
 
 // vouchers follows what relays have said of a run. Its times are the numbers of the keeper's questions.
 type vouchers struct {
@@ -138,20 +139,33 @@ func (k *Keeper) vouchedBy(speaks func(relay) bool) bool {
 	return (len(near) > 1 && remembered && senior) || (most(k.vouchers.far) && most(k.cfg.vouchersOf(k.view)))
 }
 
-// Vouched reports whether a job on one site is known to have had its name in every life of its site's relays that has been seen.
-func (k *Keeper) Vouched() bool {
-	return k.sole() && k.standing < panel.Fenced && (slices.ContainsFunc(k.voters, k.unbroken) || k.vouchedBy(k.hasVouched))
+// Vouched reports whether a job on one site is known to have had its name in every life of its site's relays that has been seen,
+// or in that of one of its next voters, where nobody else could say.
+func (k *Keeper) Vouched(next []panel.Voter) bool {
+	return k.sole() && k.standing < panel.Fenced && (slices.ContainsFunc(k.voters, k.unbroken) || k.vouchedBy(k.hasVouched) ||
+		(slices.ContainsFunc(next, k.followsListedLife) && k.lacksVouchers()))
+}
+
+func (k *Keeper) followsListedLife(v panel.Voter) bool {
+	return slices.ContainsFunc(k.view.Panels, func(p panel.Panel) bool { return slices.ContainsFunc(p.Voters, v.Follows) })
+}
+
+// lacksVouchers reports whether the word of every relay of the cluster would not be enough.
+func (k *Keeper) lacksVouchers() bool {
+	return !k.cfg.Cluster.RelaysOutdated() && !k.vouchedBy(func(relay) bool { return true })
 }
 
 // doubtful reports whether a job on one site hears only relays that may have lost its fence.
 func (k *Keeper) doubtful() bool {
-	return k.sole() && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched()
+	return k.sole() && len(k.voters) > 0 && !slices.ContainsFunc(k.voters, k.inListedLife) && !k.Vouched(k.voters)
 }
 
-// Lost reports whether it would stay so even if every relay of the cluster answered, and had read its file.
+// Lost reports whether it would stay so even if every relay of the cluster answered, had read its file, and had caught up.
 func (k *Keeper) Lost() bool {
-	return k.standing < panel.Fenced && k.doubtful() && !k.cfg.Cluster.RelaysOutdated() && !k.vouchedBy(func(relay) bool { return true }) &&
-		!slices.ContainsFunc(k.cfg.witnesses(k.view), func(r relay) bool { return k.vouchers.of[r].unread })
+	return k.standing < panel.Fenced && k.doubtful() && k.lacksVouchers() &&
+		!slices.ContainsFunc(k.cfg.witnesses(k.view), func(r relay) bool {
+			return k.vouchers.of[r].unread || (r.site == k.cfg.site() && k.followsListedLife(k.lives[r.id].Voter))
+		})
 }
 
 // awaitWord is awaitRelays for some whose word may not count.

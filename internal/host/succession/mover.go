@@ -25,8 +25,8 @@ func NewMover(cfg Config) *Mover { return &Mover{poll: poll{Config: cfg}} }
 
 // Advance returns what the view's first delegate is to require and announce. wanted has a voter at
 // every member site, unless it is nil because some site is not heard. required says that every host requires view's panels.
-// A run on one site also needs an old voter that has not restarted, unless it is vouched for: relays that would have kept a fence have none.
-func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, required, vouched bool) panel.View {
+// A run on one site also needs an old voter that has not restarted, unless its next voters are vouched for: relays that would have kept a fence have none.
+func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, required bool, vouched func(next []panel.Voter) bool) panel.View {
 	if view.Stamp() != m.from {
 		m.from, m.move = view.Stamp(), view
 	}
@@ -41,7 +41,7 @@ func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, re
 		m.stored, m.heard, m.strangers = nil, nil, map[panel.Voter][]panel.Voter{}
 		m.begin()
 	}
-	m.vouched = vouched
+	m.vouched = vouched(m.move.Panels[len(m.move.Panels)-1].Voters)
 	if awaited := m.Awaited(); len(awaited) > 0 {
 		if len(m.unmet()) > 0 { // they may have met by now
 			awaited = m.move.Panels[1].Voters

@@ -23,6 +23,8 @@ const (
 type Acceptor struct {
 	// Limit is MaxStored, unless it is changed.
 	Limit int64
+	// Anchor, if it is set before the first use, lets this life follow the last (anchor.go).
+	Anchor Anchor
 
 	self     Voter
 	storage  Storage
@@ -33,6 +35,7 @@ type Acceptor struct {
 	synced   bool    // in this life: until then, what is read may have been written by the last and never synced
 	fault    error   // why the disk cannot be written
 	unsaved  unsaved // since it could not; nil without a fault
+	anchored anchorage
 }
 
 // NewAcceptor begins a life. Its random numbers must differ from those of every other.
@@ -91,11 +94,11 @@ func (a *Acceptor) update(do func(index)) {
 // transact is Storage.Update. If the contents are swapped, it begins a new life, and tries again.
 func (a *Acceptor) transact(do func(Tx)) error {
 	for {
-		err := a.storage.Update(do)
+		err := a.updateAnchored(do)
 		if !errors.Is(err, ErrSwapped) {
 			return err
 		}
-		a.self.Life = a.rand.Uint64() | 1
+		a.self.Life, a.anchored = a.rand.Uint64()|1, anchorage{}
 		clear(a.unsaved)
 	}
 }
@@ -126,6 +129,7 @@ func (a *Acceptor) keep(x index, old, e entry, cs Certificates) (kept entry, fit
 }
 
 func (a *Acceptor) answer(x index, q Question) Answer {
+	a.guardAnchor(q.Verb)
 	answer, e := Answer{Ticket: q.Ticket, Voter: a.self, Pulled: x.pulled(), Unfit: a.fault != nil, Unsaved: a.fault != nil}, x.get(q.Run)
 	switch {
 	case q.Verb == Read && q.Run == RunID{}:

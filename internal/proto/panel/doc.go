@@ -6,8 +6,9 @@
 // # Guarantees
 //
 //   - What a relay grants is on its disk before it answers.
-//   - Every answer names the relay's life, which is drawn at each start, and its copy of the run, which is
+//   - Every answer names the relay's life, which is new at each start, and its copy of the run, which is
 //     drawn when the run first reaches its disk. So a host can tell a relay that may have forgotten.
+//   - A life follows another only if its disk has all that the other granted (anchor.go).
 //   - No run is dropped. One that has ended shrinks to its id, which overrides any record of it for ever.
 //   - A relay's key speaks for that relay alone (signed.go), and cannot make up a view, a fence or an end (warrant.go).
 //   - The check of a running job does not wait for the disk.

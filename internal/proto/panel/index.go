@@ -21,6 +21,7 @@ const (
 	keyWills       = "w" // a list of mesh.Will
 	keyOldWill     = "o" // commits, seal: a mesh.Will
 	keyUnmet       = "u" // a list of Address: see elders.go
+	keyMarks       = "m" // 16 bytes: the mark of the last write, and the anchor's before it: see anchor.go
 	keyRun         = "r" // id: an entry, or for a finished run the one byte of its standing, and wasElastic
 	keyLastWord    = "s" // id: a lastWord; one for each signed run that is finished
 	keyCertificate = "c" // digest: a certificate that a Warrant names

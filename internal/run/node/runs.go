@@ -37,7 +37,13 @@ func (r *Relay) newRuns() runs {
 	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	notary := pki.Hosts{Credentials: r.node.Credentials, SiteName: func(s mesh.Site) string { return r.cluster.Load().SiteName(s) }}
-	s.desk = panel.NewDesk(panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random), notary, s.waiting.Raise)
+	acceptor := panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random)
+	acceptor.Anchor = &runstore.Anchor{Path: runstore.AnchorPath(r.node.Credentials.UniqueName()), OnFault: func(err error) {
+		if all := r.cluster.Load(); len(all.Sites) == 1 && len(all.Sites[0].Relays) == 1 {
+			r.log.Warn("a restart of the cluster's only relay will lose its jobs; let it write /dev/shm, or add a second", "error", err)
+		}
+	}}
+	s.desk = panel.NewDesk(acceptor, notary, s.waiting.Raise)
 	return s
 }
 

@@ -68,6 +68,11 @@ func (c *Credentials) SetCertificate(certPEM, keyPEM []byte) error {
 // Identity returns the node that the credentials name.
 func (c *Credentials) Identity() Identity { return c.identity }
 
+// UniqueName returns bytes that no other node of any cluster has. They outlast a new certificate or key.
+func (c *Credentials) UniqueName() []byte {
+	return fmt.Appendf(nil, "%x %v", c.authority.RawSubjectPublicKeyInfo, c.identity)
+}
+
 // Expiry returns when the node's current certificate ends, or the zero time
 // if it has none.
 func (c *Credentials) Expiry() time.Time {

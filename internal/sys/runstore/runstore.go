@@ -4,7 +4,7 @@
 // cannot be written, or hangs when it is (writer.go), is still read.
 // One that cannot be read, or hangs when it first is (preload.go), or has a newer format, is left alone, and the store is empty meanwhile.
 // One that loses its path is written there again (path.go). Its pages stay in memory (pin.go).
-// format.go has the layout, and verify.go the checks that a file must pass when it is opened.
+// anchor.go keeps the mark of its last write off the disk. format.go has the layout, and verify.go the checks that a file must pass when it is opened.
 package runstore
 
 import (

@@ -1,0 +1,76 @@
+package runstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Anchor is a panel.Anchor in the machine's memory, which no backup or snapshot of a disk brings back.
+type Anchor struct {
+	Path string
+	// OnFault, if set, is told when it first cannot be saved.
+	OnFault func(error)
+
+	failing bool
+}
+
+// AnchorPath returns the path for a relay, given bytes that no other relay of any cluster has. It does not depend on
+// the relay's settings, so that a process with another state directory moves the same anchor.
+func AnchorPath(relay []byte) string {
+	return fmt.Sprintf("/dev/shm/braid-relay-%016x", xxh3.Hash(relay))
+}
+
+// Load implements panel.Anchor. Any user can make a file there, so it believes only this user's.
+func (a *Anchor) Load() (life, mark uint64) {
+	f, err := os.OpenFile(a.Path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return 0, 0
+	}
+	defer f.Close()
+	var both [16]byte
+	if info, err := f.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return 0, 0
+	}
+	if _, err := io.ReadFull(f, both[:]); err != nil {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint64(both[:]), binary.BigEndian.Uint64(both[8:])
+}
+
+// Save implements panel.Anchor. If it cannot, it removes the earlier numbers.
+func (a *Anchor) Save(life, mark uint64) {
+	err := a.write(wire.AppendU64s(nil, life, mark))
+	if err != nil {
+		if stuck := os.Remove(a.Path); !errors.Is(stuck, fs.ErrNotExist) {
+			err = errors.Join(err, stuck)
+		}
+		if !a.failing && a.OnFault != nil {
+			a.OnFault(err)
+		}
+	}
+	a.failing = err != nil
+}
+
+func (a *Anchor) write(data []byte) error {
+	temporary := a.Path + ".new"
+	_ = os.Remove(temporary) // if one was left and cannot be removed, the next call says so
+	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := cmp.Or(err, f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temporary, a.Path)
+}

@@ -1,0 +1,93 @@
+package braid
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// In these the cluster has one relay, so no other can vouch for it.
+
+// reboot restarts the first relay on a machine that has lost its memory.
+func (s *stage) reboot() {
+	start := s.stopRelays(0, 0)
+	s.eachRelay(0, []int{0}, func(r *stagedRelay) { r.anchor = panel.MemoryAnchor{} })
+	start()
+}
+
+func TestAJobOutlivesRestartsOfTheOnlyRelay(t *testing.T) {
+	t.Parallel()
+	eachKind(t, 1, func(s *stage, minSites int) {
+		p := s.trainAll(elasticAt("a", minSites))[0]
+		for _, away := range []time.Duration{0, time.Second, 10 * time.Minute} {
+			start := s.stopRelays(0)
+			time.Sleep(away)
+			start()
+			s.keepCommitting(p)
+		}
+		plug := p.unplug()
+		for range 3 {
+			s.stopRelays(0)()
+			time.Sleep(time.Second)
+		}
+		plug()
+		s.keepCommitting(p)
+	})
+}
+
+func TestAJobOutlivesTheOnlyRelayThoughItsDiskIsSlowToOpen(t *testing.T) {
+	t.Parallel()
+	eachKind(t, 1, func(s *stage, minSites int) {
+		p := s.trainAll(elasticAt("a", minSites))[0]
+		mend := s.hangDisk(0, 0)
+		time.Sleep(time.Minute)
+		mend()
+		s.keepCommitting(p)
+	})
+}
+
+// While it has a sibling, that must vouch for it.
+func TestAJobOutlivesTheRestartOfARelayThatThenBecomesTheOnlyOne(t *testing.T) {
+	t.Parallel()
+	eachKind(t, 1, func(s *stage, minSites int) {
+		s.setRelays(2)
+		p := s.trainAll(elasticAt("a", minSites))[0]
+		s.stopRelays(0, 1)
+		s.stopRelays(0, 0)()
+		s.waits(p, "the job: relay 1 of a")
+		p.list([]uint8{0})
+		s.keepCommitting(p)
+	})
+}
+
+// The old process is away from before the relay's first restart until after its last.
+func TestAReplacedProcessCommitsNothingAfterTheOnlyRelayRestarts(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before, after func(*stage)
+		told          error
+	}{
+		"with its disk":        {func(*stage) {}, func(s *stage) { s.stopRelays(0)() }, ErrReplaced},
+		"after a reboot":       {func(*stage) {}, (*stage).reboot, ErrReplaced},
+		"with an old disk":     {func(*stage) {}, func(s *stage) { s.oldDisks(0) }, ErrJobLost},
+		"old, after a reboot":  {func(*stage) {}, func(s *stage) { s.oldDisks(0); s.reboot() }, ErrJobLost},
+		"it had an empty disk": {func(s *stage) { s.emptyDisks(0) }, func(s *stage) { s.oldDisks(0) }, ErrJobLost},
+		"it had a failed disk": {func(s *stage) { s.emptyDisks(0); s.failDisks(errors.New("full"), 0) }, func(s *stage) { s.oldDisks(0) }, ErrJobLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachKind(t, 1, func(s *stage, minSites int) {
+				cfg := elasticAt("a", minSites)
+				old := s.trainAll(cfg)[0]
+				plug, start := old.unplug(), s.stopRelays(0)
+				s.backUp(0)
+				start()
+				c.before(s)
+				s.trainAll(cfg)[0].kill()
+				c.after(s)
+				s.staysOut(old, plug, c.told)
+			})
+		})
+	}
+}

@@ -108,7 +108,7 @@ func TestAJobOnOneSiteThatHearsOnlyARestartedRelayNamesTheSilentOne(t *testing.T
 			s.setRelays(2)
 			p := s.trainAll(elasticAt("a", minSites))[0]
 			start := s.stopRelays(0, 1)
-			s.stopRelays(0, 0)()
+			s.reboot()
 			s.waits(p, "the job: relay 1 of a")
 			if removed { // with the only fence, for all that the job can tell
 				p.list([]uint8{0})

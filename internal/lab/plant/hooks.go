@@ -64,6 +64,9 @@ var hooks = []hook{
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
 	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
+	{file: "proto/panel/anchor.go", at: "len(marks) != 16", after: " || plant.On(plant.NoAnchor)"},
+	{file: "proto/panel/anchor.go", at: "mark == latest", after: " || plant.On(plant.AnyDisk)"},
+	{file: "proto/panel/anchor.go", at: "v >= Claim", after: " && !plant.On(plant.StaleAnchor)"},
 	{file: "host/naming/ending.go", at: "if e.done", after: " || plant.On(plant.NoFence)"},
 	{file: "host/commit/elastic/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
 	{file: "host/commit/elastic/delegate.go", at: "since := d.inTouchSince", after: `

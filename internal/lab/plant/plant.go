@@ -46,6 +46,11 @@ const (
 	NoCheck      Bug = "no-check"      // a site votes and commits before its relays have said that the run is open
 	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
+	// Where a cluster has one relay.
+	NoAnchor    Bug = "no-anchor"    // no life follows another, so any restart loses the jobs
+	AnyDisk     Bug = "any-disk"     // a life follows the last, whatever its disk's mark
+	StaleAnchor Bug = "stale-anchor" // the anchor stays, though the relay has answered from memory
+
 	// UncheckedBitFlip is RelayBitFlip, as endpoints would see it if they did not check tags.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"
 

@@ -24,6 +24,8 @@ type disk struct {
 	backup panel.Memory  // see backUp
 	delay  time.Duration // of a sync, beyond the usual
 	failed bool          // at some time in its relay's present life
+
+	anchor panel.MemoryAnchor // in its machine's memory
 }
 
 // openDesk begins a relay's life, with a worker for its disk.
@@ -45,7 +47,9 @@ func (p *process) openDesk() (desk *panel.Desk) {
 		})
 	}
 	random := rand.New(rand.NewPCG(uint64(p.epoch.UnixNano()), uint64(p.lives)))
-	desk = panel.NewDesk(panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random), badge.OfRelay(p.site, uint8(p.id), uint64(p.lives)), func() { p.after(0, work) })
+	acceptor := panel.NewAcceptor(p.site, uint8(p.id), &d.cached, random)
+	acceptor.Anchor = &d.anchor
+	desk = panel.NewDesk(acceptor, badge.OfRelay(p.site, uint8(p.id), uint64(p.lives)), func() { p.after(0, work) })
 	if n := p.world.name; n != nil && n.turns != nil {
 		desk.SetFile(newRevision, p.world.relaysOfSites())
 	}

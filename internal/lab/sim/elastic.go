@@ -480,7 +480,7 @@ func (w *world) randomElasticJob() *elasticJob {
 		}
 		cfg.Hosts, cfg.Weights = append(cfg.Hosts, site), append(cfg.Weights, oneOf(r, 1, 1, 2, mostWeight))
 	}
-	founders := len(hosts) - oneOf(r, 0, 0, 1)
+	founders := max(len(hosts)-oneOf(r, 0, 0, 1), 1)
 	cfg.MinSites = 1 + r.IntN(oneOf(r, 1, founders, len(hosts)))
 	t := training{groups: 3, compute: oneOf[time.Duration](r, 50, 400, 2500) * time.Millisecond,
 		stagger: oneOf(r, 0, 100*time.Millisecond), deadline: oneOf(r, 0, 0, time.Second, 4*time.Second), aborts: oneOf(r, 0, 0.05)}

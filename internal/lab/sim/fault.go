@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 func (w *world) fault(format string, args ...any) {
@@ -36,6 +37,7 @@ func (w *world) powerOff(m *machine) {
 		w.readPanels(m)
 		m.process.dead, m.dark = true, true
 		m.disk.load(m.disk.synced)
+		m.disk.anchor, m.vitals.dark = panel.MemoryAnchor{}, w.now
 		for _, vanished := range m.process.onDark {
 			vanished()
 		}

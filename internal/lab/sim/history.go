@@ -23,6 +23,8 @@ type name struct {
 	turns  *turns
 	pupils []*pupil
 	runs   []*history
+
+	beforeLaunch, beforeWaking func() // if set: at each relaunch, and before the processes that it gave up come back
 }
 
 // history is what callers have been told in one run.

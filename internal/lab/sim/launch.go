@@ -21,6 +21,11 @@ func runLaunches(seed uint64, log io.Writer, turns *turns) (Result, error) {
 	for len(cfg.hosts) > 4 {
 		cfg = randomConfig(r)
 	}
+	return playLaunches(seed, r, cfg, log, turns, (*world).randomDisks)
+}
+
+// playLaunches has disks add its own faults, among those of the launches.
+func playLaunches(seed uint64, r *rand.Rand, cfg config, log io.Writer, turns *turns, disks func(*world, *rand.Rand, time.Duration)) (Result, error) {
 	cfg.memory, cfg.coarse = 0, r.IntN(4) > 0
 	for site := range cfg.hosts {
 		cfg.hosts[site] = oneOf(r, 1, 1, 2)
@@ -45,7 +50,7 @@ func runLaunches(seed uint64, log io.Writer, turns *turns) (Result, error) {
 		w.strike(w.between(0, length-1), w.between(0, oneOf(r, time.Second, length)),
 			oneOf(r, w.crashRelay, w.crashRelay, w.crashHost, w.pauseNode, w.splitSites, w.blackout))
 	}
-	w.randomDisks(r, length)
+	disks(w, r, length)
 	w.run(length)
 	w.after(0, w.healAll)
 	w.run(0)
@@ -72,9 +77,15 @@ func (n *name) relaunch() func() {
 	if n.cfg.MinSites > 0 {
 		n.listed = max(n.cfg.MinSites, len(w.hostAt)-w.rand.IntN(2))
 	}
+	if n.beforeLaunch != nil {
+		n.beforeLaunch()
+	}
 	wake := w.replace(slices.Concat(w.hostAt...))
 	n.turns.swap(w)
 	return func() {
+		if n.beforeWaking != nil {
+			n.beforeWaking()
+		}
 		n.turns.swap(w)
 		wake()
 	}

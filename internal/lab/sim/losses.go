@@ -80,7 +80,7 @@ func (m *machine) holds(run panel.RunID, id uint64) bool {
 // disksExplainLoss reports whether over half of a job's panel have lost their disks while a host was down, or every relay in a cluster of one site.
 // Both the panel that the job had and one that it should have had must say so: it could otherwise excuse itself, by choosing too few voters.
 func (w *world) disksExplainLoss(p panels, cfg collective.JobConfig, sites mesh.SiteSet, commits pace, hostDown bool) bool {
-	if w.onlyRelayRestarted(commits.steady()) {
+	if w.onlyRelayForgot(commits.steady()) {
 		return true
 	}
 	if !w.mayHaveLostCopies(sites, commits.steady()) {

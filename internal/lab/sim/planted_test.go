@@ -51,6 +51,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.BlindRetries:     "less than a share",
 		plant.StaleView:        "two histories",
 		plant.NoFence:          "two runs",
+		plant.NoAnchor:         "was lost with no cause",
+		plant.AnyDisk:          "two runs|two histories",
+		plant.StaleAnchor:      "two runs|two histories",
 		plant.NoCheck:          "two runs",
 		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
@@ -93,6 +96,10 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestElasticSeeds"}
 	case plant.StaleView, plant.NoFence, plant.NoCheck:
 		return []string{"TestLaunchSeeds"}
+	case plant.NoAnchor:
+		return []string{"TestOnlyRelaySeeds"}
+	case plant.AnyDisk, plant.StaleAnchor:
+		return []string{"TestOnlyRelayLaunchSeeds"}
 	case plant.StaleInput: // it shows in only one seed of some hundreds
 		return []string{"GivesItsNewInput"}
 	case plant.LostByOneDisk: // likewise

@@ -20,6 +20,7 @@ const (
 type vitals struct {
 	well, ailing time.Duration
 	spoilt       time.Duration // its disk lost something that it had answered for; zero if it never has
+	dark         time.Duration // its machine lost power; likewise
 }
 
 // ailing reports whether a relay may fail to answer some host.
@@ -180,8 +181,10 @@ func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
 	return sites.Len() == 1 && restarted && w.countWell(own) < 2 && 2*w.countWell(others) <= len(others)
 }
 
-// onlyRelayRestarted reports whether the cluster has one relay, whose disk nobody can vouch for.
-func (w *world) onlyRelayRestarted(steady time.Duration) bool {
+// onlyRelayForgot reports whether the cluster has one relay, which has restarted with a bad disk, or after a loss of power.
+// Nobody can then tell what it has lost.
+func (w *world) onlyRelayForgot(steady time.Duration) bool {
 	all := slices.Concat(w.relayAt...)
-	return len(all) == 1 && all[0].restartedSince(steady)
+	m := all[0]
+	return len(all) == 1 && m.restartedSince(steady) && (m.spoiltSince(steady) || (m.vitals.dark > 0 && m.vitals.dark >= steady))
 }

@@ -4,6 +4,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // A cluster of one relay has nobody to vouch for that when it restarts.
@@ -42,9 +44,10 @@ func RunOnlyRelayLaunches(seed uint64, log io.Writer) (Result, error) {
 	return playLaunches(seed, r, onlyRelayConfig(r), log, nil, func(w *world, r *rand.Rand, length time.Duration) {
 		w.randomDisks(r, length)
 		w.restartOnlyRelay(r, length)
+		w.strike(w.between(time.Second, length/2), w.between(time.Second, length/2), w.name.relaunch)
 		m := w.relayAt[0][0]
 		w.name.beforeLaunch = func() {
-			oneOf(r, func(*machine) {}, w.backUp, w.backUp, w.fillDisk)(m)
+			oneOf(r, func(*machine) {}, w.backUp, w.backUp, w.hideDisk)(m)
 		}
 		w.name.beforeWaking = func() {
 			oneOf(r, func(*machine) {}, w.kill, w.oldDisk, w.oldDisk, w.emptyDisk)(m)
@@ -65,9 +68,12 @@ func (w *world) restartOnlyRelay(r *rand.Rand, length time.Duration) {
 	}
 }
 
-func (w *world) fillDisk(m *machine) {
-	w.logf("%v's disk is full", m)
-	m.disk.cached.Fault, m.disk.failed = errDiskFull, true
+// hideDisk copies a relay's disk, and restarts it unable to read or write that.
+func (w *world) hideDisk(m *machine) {
+	w.backUp(m)
+	w.emptyDisk(m)
+	m.disk.cached.Fault, m.disk.failed = panel.ErrUnread, true
+	w.start(m)
 }
 
 // oldDisk kills a relay, if it runs, and gives it the disk that was last copied.

@@ -26,6 +26,8 @@ type notes struct {
 	ticket panel.Ticket
 	view   uint64
 	heard  map[panel.Voter]panel.Note // by lifeOf
+	// restarted has the voters that a reading has asked, and whether another life has answered since. One that answered before may be an earlier one.
+	restarted map[panel.Voter]bool
 
 	count                 uint64 // that it last wrote
 	write, spread, read   repeater
@@ -86,6 +88,11 @@ func (n *notes) answered(a *panel.Answer) bool {
 	news := !seen || (a.Note.View == n.view && !old.Sealed && (a.Note.Sealed || a.Note.Count > old.Count))
 	if news {
 		n.heard[lifeOf(a.Voter)] = a.Note
+	}
+	for asked, known := range n.restarted {
+		if !known && asked.Address() == a.Voter.Address() && asked.Life != a.Voter.Life {
+			n.restarted[asked], news = true, true
+		}
 	}
 	return news
 }
@@ -161,10 +168,10 @@ func (v *Views) ReadNotes(now time.Time, sites mesh.SiteSet, commits uint64, oth
 			}
 			said = Unreadable
 		case note.View == n.view && note.Sealed:
-		case (seen && note.View != n.view) || n.hasRestarted(voter) || naming.RelayRemoved(v.cluster, v.Present, voter):
+		case (seen && note.View != n.view) || n.restarted[voter] || naming.RelayRemoved(v.cluster, v.Present, voter):
 			said = Unreadable
 		default:
-			awaited = append(awaited, voter)
+			awaited, n.restarted[voter] = append(awaited, voter), false
 		}
 	}
 	if now.Sub(n.read.due) >= AwayTime || !v.cluster.Attached() { // it has not been asking
@@ -188,12 +195,3 @@ func (v *Views) ReadNotes(now time.Time, sites mesh.SiteSet, commits uint64, oth
 
 // NotesIncomplete reports whether the last reading met a voter that can never say that it has none.
 func (v *Views) NotesIncomplete() bool { return v.notes.incomplete }
-
-func (n *notes) hasRestarted(v panel.Voter) bool {
-	for other := range n.heard {
-		if other.Site == v.Site && other.Relay == v.Relay && other.Life != v.Life {
-			return true
-		}
-	}
-	return false
-}

@@ -109,7 +109,7 @@ func (v *Views) Enter(cfg *Config, run panel.RunID, secret Secret, view panel.Vi
 		v.Secret = secret
 	}
 	v.Present, v.ViewNews = view, ViewNews{Run: run, Stamp: view.Stamp(), Fenced: v.Fenced, Secret: v.Secret}
-	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{},
+	v.notes = notes{ask: cfg.Ask, view: view.Number, heard: map[panel.Voter]panel.Note{}, restarted: map[panel.Voter]bool{},
 		ticket: panel.Ticket{Run: run, Verb: panel.Check, Asker: cfg.Naming(asNoter).Asker, Number: view.Number}}
 	v.Proposer.Rest()
 	v.mover.Rest()

@@ -200,7 +200,9 @@ func (c *court) mover() (m *Mover) {
 // move lets a mover work for a while, and returns the numbers of the panels that are then required.
 func (c *court) move(m *Mover, required, vouched bool) string {
 	wanted := c.voters()
-	c.pass(2*lastRepeat, func() { c.view = m.Advance(c.now, c.view, wanted, required, func([]panel.Voter) bool { return vouched }) })
+	c.pass(2*lastRepeat, func() {
+		c.view = m.Advance(c.now, c.view, wanted, required, func([]panel.Voter) bool { return vouched })
+	})
 	return fmt.Sprint(c.view.Stamp().Oldest, c.view.Stamp().Newest)
 }
 

@@ -30,6 +30,7 @@ They had been considered, and turned down for three reasons.
 - **New folders are made first, and filled with links.** A link to a folder cannot be replaced by the folder without an exchange. So a new subfolder no longer appears whole if other names change with it: its files all become readable at the turn.
 - **Recovery turns back a merge that had not passed its last check,** since its folder may have been moved. If others have written the new files, it leaves those, and keeps the old apart.
   So [a log no longer empties the folder](bugs/log-keeps-old-files-apart.md): a writer is always among the files that it saw.
+- **Links are counted past the cache.** On a real FUSE mount (`bindfs`) the count was stale, and a link that had been moved was missed. A file system that never counts them is refused.
 - **An old file that cannot be linked** (another user's, under `protected_hardlinks`) is exchanged straight into the hidden folder.
 - **A lone file with neither links nor exchange** used to take a whole merge, and so left its name free. Its spare is now a copy.
 - The undo of the last design stays, for what an interrupted copy of version 0.2 has left, and for taking back a new folder.

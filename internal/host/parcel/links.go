@@ -76,7 +76,11 @@ func (c *claim) checkLinks(folder string) error {
 	if errors.Is(err, errNoLink) {
 		return c.errNoMerge("its file system lacks symbolic or hard links")
 	}
-	return err
+	names, uncounted := c.countNames(first)
+	if err := cmp.Or(err, uncounted); err != nil || names != 1 {
+		return err
+	}
+	return c.errNoMerge("its file system does not count hard links") // so one that another program moves would not be missed
 }
 
 // makeFolders draws the keys, and makes an empty twin of each new folder. That takes the staged one's place in the merge.

@@ -89,6 +89,15 @@ func (d disk) symlink(text, name string) error {
 	})
 }
 
+// countNames returns how many hard links something has, past any cache, or zero if it is not there.
+func (d disk) countNames(name string) (int, error) {
+	var s unix.Statx_t
+	err := between(d, name, d, name, func(folder int, name string, _ int, _ string) error {
+		return unix.Statx(folder, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_NLINK, &s)
+	})
+	return int(s.Nlink), ifThere(err)
+}
+
 // readLink returns the text of a symbolic link. It is empty if anything else has the name, or nothing.
 func (d disk) readLink(name string) (text string, err error) {
 	err = d.watch.Do(func() (err error) {

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"syscall"
 	"time"
 )
 
@@ -346,11 +345,11 @@ func (m *merge) isAstray(c change) (bool, error) {
 	if back, err := m.isLink(m.disk, m.slot(backSlot, c), c); back || err != nil {
 		return false, err
 	}
-	info, err := m.look(m.slot(linkSlot, c))
-	if info == nil || err != nil {
+	names, err := m.countNames(m.slot(linkSlot, c))
+	if names == 0 || err != nil {
 		return false, err
 	}
-	others := uint64(info.Sys().(*syscall.Stat_t).Nlink) - 1
+	others := names - 1
 	for _, own := range []held{{in: m.disk, name: m.slot(outSlot, c)}, {in: m.viewed, name: oldSide.of(c)}} {
 		if others == 0 || own.in.root == nil {
 			break

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,21 +40,27 @@ type bench struct {
 	noLinks        bool // hard links are refused
 }
 
-// Without flags, renames are as on NFS.
+// useRenames makes them as on NFS, unless they have flags.
+func useRenames(t *testing.T, flags bool) {
+	usual := linger
+	linger = 0
+	if !flags {
+		renameat2 = func(int, string, int, string, uint) error { return unix.EINVAL }
+	}
+	t.Cleanup(func() { renameat2, linger = unix.Renameat2, usual })
+}
+
 func newBench(t *testing.T, sent, old filetree.Tree, flags bool) *bench {
+	useRenames(t, flags)
+	return setBench(t, sent, old)
+}
+
+func setBench(t *testing.T, sent, old filetree.Tree) *bench {
 	b, from := &bench{T: t, target: t.TempDir(), sent: sent, old: old, new: old.With(sent), to: "run"}, t.TempDir()
 	must(0, sent.Write(from))
 	must(0, old.Write(b.target))
 	b.source, b.root = must(List(t.Context(), os.DirFS(from), "run")), must(os.OpenRoot(b.target))
-	if !flags {
-		renameat2 = func(int, string, int, string, uint) error { return unix.EINVAL }
-	}
-	usual := linger
-	linger = 0
-	t.Cleanup(func() {
-		renameat2, linger = unix.Renameat2, usual
-		b.root.Close()
-	})
+	t.Cleanup(func() { b.root.Close() })
 	return b
 }
 
@@ -247,14 +254,23 @@ func inMemory(t *testing.T) {
 func atEveryPoint(t *testing.T, try func(b *bench, count *atomic.Int64, at int)) {
 	inMemory(t)
 	for _, flags := range []bool{true, false} {
-		for at, more := 1, true; more && !t.Failed(); at++ {
-			more = false
-			t.Run(fmt.Sprint(flags, at), func(t *testing.T) {
-				count := new(atomic.Int64)
-				try(newBench(t, checkpoint("new", "a", "sub/b", "c"), checkpoint("old", "a", "sub/b", "log"), flags), count, at)
-				more = int(count.Load()) >= at
-			})
-		}
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			useRenames(t, flags)
+			var next atomic.Int64
+			var workers sync.WaitGroup
+			for range min(runtime.GOMAXPROCS(0), 8) {
+				workers.Go(func() {
+					for more := true; more && !t.Failed(); {
+						at, count := int(next.Add(1)), new(atomic.Int64)
+						t.Run(fmt.Sprint(at), func(t *testing.T) {
+							try(setBench(t, checkpoint("new", "a", "sub/b", "c"), checkpoint("old", "a", "sub/b", "log")), count, at)
+						})
+						more = int(count.Load()) >= at
+					}
+				})
+			}
+			workers.Wait()
+		})
 	}
 }
 

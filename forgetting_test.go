@@ -827,7 +827,7 @@ func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyDisk(t *testing.T) {
 	t.Parallel()
 	onStage(t, 1, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
-		s.stopRelays(0, 0)()
+		s.reboot()
 		s.ends(sole, ErrJobLost)
 	})
 }
@@ -850,7 +850,7 @@ func TestASoleMemberIsToldThatItIsLostIfTheSiteThatCouldVouchIsTakenOut(t *testi
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
-		s.stopRelays(0, 0)()
+		s.reboot()
 		time.Sleep(time.Minute)
 		sole.list([]uint8{0}, nil)
 		s.ends(sole, ErrJobLost)
@@ -1076,7 +1076,7 @@ func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *test
 		successor.kill()
 		first.kill()
 		time.Sleep(time.Second) // for what they have sent
-		s.stopRelays(0, 0)()
+		s.reboot()
 		plug()
 		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, ErrJobLost) {
 			s.Errorf("it has joined with %v", err)

@@ -91,3 +91,27 @@ func TestAReplacedProcessCommitsNothingAfterTheOnlyRelayRestarts(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacedHostIsNotTakenBackAfterTheOnlyRelayRestarts(t *testing.T) {
+	t.Parallel()
+	onStage(t, 1, 2, func(s *stage) {
+		cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
+		first, plain := s.boot(0, 0), s.boot(0, 1)
+		jobs, _ := s.joinAll(cfg, first, plain)
+		s.commitOnce(jobs...)
+		plug, successor := plain.unplug(), s.boot(0, 1)
+		next, _ := s.joinAll(cfg, successor)
+		s.commitOnce(jobs[0], next[0])
+		successor.kill()
+		first.kill()
+		time.Sleep(time.Second) // for what they have sent
+		s.stopRelays(0)()
+		plug()
+		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err == nil {
+			s.Error("it has joined the replaced host")
+		}
+		if _, err := jobs[1].Begin(s.within(time.Minute)); !errors.Is(err, map[bool]error{true: ErrReplaced, false: ErrJobLost}[s.bad == nil]) {
+			s.Errorf("the old host is told %v", err)
+		}
+	})
+}

@@ -19,6 +19,8 @@ const (
 	lateShare = 0.25
 	// A step is slower than usual if it takes slowerBy times as long.
 	slowerBy = 1.1
+	// maxFindings is how many are reported besides the cause.
+	maxFindings = 8
 )
 
 // Kind is a kind of cause.
@@ -32,6 +34,7 @@ const (
 	Slow    Kind = "slow"    // its own network held it back
 	Lossy   Kind = "lossy"   // a link, or a relay's lanes
 	Shrunk  Kind = "shrunk"  // a link carried far less than it used to
+	Left    Kind = "left"    // an elastic job went on without a site
 	Down    Kind = "down"    // a link
 )
 
@@ -65,19 +68,18 @@ const (
 )
 
 func (s *step) blame(r *Report, links []*link) {
-	const most = 8
 	machines := s.starved()
 	machines = append(machines, s.slowNetworks(links, machines)...)
 	machines = append(machines, s.missedRelays(machines)...)
-	findings := slices.Concat(s.awaited(), s.unheard(), s.late(), machines, s.troubledLinks(links, machines))
+	findings := slices.Concat(s.awaited(), s.left(), s.unheard(), s.late(machines), machines, s.troubledLinks(links, machines))
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(trace.Level(a.aside), trace.Level(b.aside)), cmp.Compare(b.weight, a.weight))
 	})
-	r.Verdict = s.acquit()
+	r.Verdict = s.acquit(len(findings) > 0)
 	if len(findings) > 0 && !findings[0].aside {
 		r.Cause, r.Verdict, findings = &findings[0], findings[0].Text, findings[1:]
 	}
-	r.Also = append([]Finding{}, findings[:min(len(findings), most)]...)
+	r.Also = append([]Finding{}, findings[:min(len(findings), maxFindings)]...)
 }
 
 // slower reports whether the step took longer than those before it, or there were none.
@@ -88,19 +90,22 @@ func (s *step) hangs() bool {
 }
 
 // acquit says why nothing is accused.
-func (s *step) acquit() string {
-	usual := s.usualSync()
+func (s *step) acquit(asides bool) string {
+	usual, nothing := s.usualSync(), "no host, relay or link stands out"
+	if asides {
+		nothing = "what stands out does not seem to have held the step up"
+	}
 	switch told := s.bestInformed(); {
 	case s.open() && !s.hangs():
-		return "the step is under way, and no host, relay or link stands out"
+		return "the step is under way, and " + nothing
 	case s.open() && told.Reason != "" && told.Outcome == trace.Open:
-		return fmt.Sprintf("cannot tell: no machine or link stands out. %s waits for %s: %s", s.nameOf(told.Subject), s.name(told.Blamed), told.Reason)
+		return fmt.Sprintf("cannot tell: %s. %s waits for %s: %s", nothing, s.nameOf(told.Subject), s.name(told.Blamed), told.Reason)
 	case len(s.silent) > 0:
-		return "cannot tell: nothing stands out among the nodes that answered"
+		return "cannot tell: some nodes do not answer. Among the rest, " + nothing
 	case usual > 0 && s.slower() && s.sync()-usual >= leastDelay:
-		return "cannot tell: the step was slower than usual, but no host, relay or link stands out"
+		return "cannot tell: the step was slower than usual, but " + nothing
 	}
-	return "no host, relay or link stands out"
+	return nothing
 }
 
 // several makes one finding of hosts that have all done the same.
@@ -148,10 +153,20 @@ func (s *step) awaited() []Finding {
 	return findings
 }
 
+// left finds the sites that an elastic job lost in the step. It waits for them first, unless they said goodbye.
+func (s *step) left() (findings []Finding) {
+	for _, site := range s.bestInformed().Left.Sites() {
+		f := s.found(Left, mesh.Subject{Role: mesh.WholeSite, Site: site}, hangWeight, "left the job, and the step went on without it")
+		f.aside = !s.slower()
+		findings = append(findings, f)
+	}
+	return findings
+}
+
 // unheard finds a silent host whose groups came far behind in a step that was slow. One that is short enough of processors cannot answer either.
 func (s *step) unheard() []Finding {
 	const far = 1.5
-	hosts := those(s.silent, func(n mesh.Subject) bool { return n.Role == mesh.HostRole })
+	hosts := those(s.silent, isHost)
 	if len(hosts) != 1 || s.usualSync() == 0 || s.sync() < far*s.usualSync() {
 		return nil
 	}
@@ -170,7 +185,7 @@ func (s *step) unheard() []Finding {
 	if len(heard) == 0 { // all are in its groups, so they tell nothing
 		return nil
 	}
-	return []Finding{s.found(Silent, hosts[0], linkWeight-0.5, "is the likely cause: it does not answer, and all that it had no part in was done long before")}
+	return []Finding{s.found(Silent, hosts[0], networkWeight-0.1, "is the likely cause: it does not answer, and all that it had no part in was done long before")}
 }
 
 // ready returns when a trainer had done its part: it had entered the step, and did not keep its host's vote waiting.
@@ -182,7 +197,7 @@ func (s *step) ready(p *part) (at, dawdled float64) {
 }
 
 // late finds the trainers that came well after all the others, which came together.
-func (s *step) late() []Finding {
+func (s *step) late(machines []Finding) []Finding {
 	hosts := those(s.hosts, func(p *part) bool { return p.submitted() != 0 })
 	ready := func(p *part) float64 {
 		at, _ := s.ready(p)
@@ -221,8 +236,11 @@ func (s *step) late() []Finding {
 	}
 	by := fmt.Sprintf("%s %.2f s after the others", did, ready(hosts[len(hosts)-1])-ready(hosts[first-1]))
 	weight := float64(lateWeight)
-	if usual := s.usualSync(); usual > 0 && gap < own-usual { // something else cost more
+	// A site's ranks wait for each other, so one machine in trouble makes them all late.
+	explained := slices.ContainsFunc(machines, func(f Finding) bool { return !f.aside && slices.Contains(subjects(tardy), f.about) })
+	if usual := s.usualSync(); explained || (usual > 0 && gap < own-usual) {
 		weight = linkWeight - 1
 	}
+	slices.SortFunc(tardy, func(a, b *part) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.ID, b.ID)) })
 	return s.several(Late, subjects(tardy), weight, "the trainer of %s "+by, "the trainers of %s "+by)
 }

@@ -57,6 +57,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [views.md](views.md): one way to change a view: a decree on a panel of relays
 - [names.md](names.md): one run for each name: claims, fences, and a check in every step
 - [lone-disk.md](lone-disk.md): no single bad disk brings a run back
+- [only-relay.md](only-relay.md): the machine's memory vouches for a cluster's only relay
 - [relay-state.md](relay-state.md): what a relay keeps on disk, and what it does when that fails
 - [labels.md](labels.md): labels go in the votes, and causes have types
 - [step-numbers.md](step-numbers.md): no aborted step's number is used again

@@ -75,7 +75,7 @@ class InDoubtError(StepError):
 
 
 class ExcludedError(BraidError):
-    """This site is not a member of the elastic job. Nothing of the step is applied; call catch_up()."""
+    """This site is not a member of the elastic job. Nothing of the step is applied; call catch_up(), or go on with Elastic's loop."""
 
 
 class DivergedError(BraidError):

@@ -12,6 +12,6 @@ The rest is for those who choose what a step is, or go on after one has failed: 
 from ._hsdp import hsdp
 from ._steps.sync import Sync
 from .backend import BraidProcessGroup, abort, begin, commit, iteration, settle, site_group
-from .elastic import DiLoCo, Elastic
+from .elastic import Attributes, DiLoCo, Elastic
 
-__all__ = ["BraidProcessGroup", "DiLoCo", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "iteration", "settle", "site_group"]
+__all__ = ["Attributes", "BraidProcessGroup", "DiLoCo", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "iteration", "settle", "site_group"]

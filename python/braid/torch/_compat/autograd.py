@@ -6,6 +6,7 @@ import functools
 import sys
 import threading
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from typing import Any
 
 import torch
@@ -14,6 +15,7 @@ NO_PASS = -1
 
 _thread = threading.local()  # its "is_nested" says that its last pass was begun inside another
 _under_way: set[object] = set()  # an item for each pass, of any thread
+_outermost: dict[int, list[Callable[[bool], None]]] = {}  # by thread, what to call once its outermost pass has ended
 
 
 def backward_pass() -> int:
@@ -61,20 +63,40 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
 
     @functools.wraps(run)
     def running(*args: Any, **kwargs: Any) -> Any:
-        was_nested, this_pass = getattr(_thread, "is_nested", False), object()
+        was_nested, this_pass, has_raised = getattr(_thread, "is_nested", False), object(), True
+        is_outermost = not in_backward()
         try:
             _under_way.add(this_pass)
-            _thread.is_nested = in_backward()
-            return run(*args, **kwargs)
+            _thread.is_nested = not is_outermost
+            if is_outermost:
+                _outermost[threading.get_ident()] = []
+            result = run(*args, **kwargs)
+            has_raised = False
+            return result
         except Exception:
-            if not in_backward():
+            if is_outermost:
                 callback()
             raise
         finally:
             _under_way.discard(this_pass)
             _thread.is_nested = was_nested
+            with ExitStack() as ending:  # which calls them all, though one may raise
+                for end in reversed(_outermost.pop(threading.get_ident(), []) if is_outermost else []):
+                    ending.callback(end, has_raised)
 
     torch.autograd._engine_run_backward = running
+
+
+def after_outermost_pass(callback: Callable[[bool], None]) -> bool:
+    """Call it, with whether the pass has raised, just before backward() returns, on that thread. False if no pass is under way.
+
+    It needs when_backward_raises(). A GPU's thread does not say whose pass it runs, so that is taken to be the latest.
+    """
+    callbacks = _outermost.get(threading.get_ident(), [None, *_outermost.values()][-1])
+    if callbacks is None or not in_backward():
+        return False
+    callbacks.append(callback)
+    return True
 
 
 def after_node(callback: Callable[[], None]) -> None:

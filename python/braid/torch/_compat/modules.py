@@ -10,18 +10,17 @@ _PYTORCHS = vars(torch.nn.Module()).keys() - {"_buffers", "_non_persistent_buffe
 # The first pass in which Transformers records outputs adds hooks, and marks the model.
 # They do nothing unless a pass asks, so both may stay.
 _RECORDERS, RECORDERS_MARK = "transformers.utils.output_capturing", "_output_capturing_hooks_installed"
-# A lazy module drops these hooks in its first pass, and PyTorch's own then note their parameters' sizes.
-_LAZY_HOOKS, _LAZY_SIZES = {"_initialize_hook", "_load_hook"}, {"in_features", "in_channels", "num_features"}
+_NOT_OWN = {*vars(torch.nn.Module()), RECORDERS_MARK} - {"training"}
 
 
-def set_by_pytorch(module: torch.nn.Module) -> set[str]:
-    """The names of attributes that PyTorch itself may change in a pass."""
-    if isinstance(module, torch.nn.parallel.DistributedDataParallel) or "dynamo_ctx" in vars(module):  # or is a compiled wrapper
-        return set(vars(module))
-    # spectral_norm(), prune and weight_norm() compute a weight from these before each pass.
-    stems = {name.rpartition("_")[0] for name in dict(module._parameters.items()) if name.endswith(("_orig", "_g"))}
-    weights = {name for name in stems if isinstance(vars(module).get(name), torch.Tensor)}
-    return weights | _LAZY_HOOKS | (_LAZY_SIZES if type(module).__module__.startswith("torch.nn.") else set())
+def is_wrapper(module: torch.nn.Module) -> bool:
+    """Whether it is DDP or a compiled module, whose attributes are PyTorch's."""
+    return isinstance(module, torch.nn.parallel.DistributedDataParallel) or "dynamo_ctx" in vars(module)
+
+
+def own_attributes(module: torch.nn.Module) -> list[tuple[str, Any]]:
+    """Its mode, and those that its class or the script has given it. FSDP2's have random names."""
+    return [item for item in vars(module).items() if item[0] not in _NOT_OWN and not item[0].startswith("__")]
 
 
 def own_state(module: torch.nn.Module) -> list[Any]:

@@ -20,7 +20,7 @@ import torch
 from ..._settings import switch
 from ...errors import DivergedError
 from .. import _compat
-from .._data._collectives import flatten
+from .._data._collectives import Collective, all_reduce, flatten
 from .._data._staging import raw
 from .._steps._pipeline import Attempt
 from .._steps._work import Work
@@ -169,9 +169,17 @@ class Guard:
             self._work = self._sync.all_reduce(self._summary, "max")
             self._sync.finish_with_backward(self._work)
 
+    def collectives(self) -> list[Collective]:
+        """In place of send(), for a caller that takes the step itself, and then calls check_results()."""
+        return [] if self._summary is None else [all_reduce([self._summary], "max")]
+
     def check(self) -> None:
         """Raise DivergedError, at every rank, if the comparison has come back with a difference."""
-        if self._work is not None and self._work.is_success() and self._differing_teams():
+        if self._work is not None and self._work.is_success():
+            self.check_results()
+
+    def check_results(self) -> None:
+        if self._summary is not None and self._differing_teams():
             raise self._find_difference(self._differing_teams()[0])
 
     def count(self) -> None:

@@ -21,6 +21,7 @@ from ..._arrays import Reduction
 from .. import _compat
 from .._compat.fsdp import Unit
 from .._data import _collectives
+from .._data._collectives import Collective
 from .._data._options import Options
 from .._data._site import Channel
 from .._steps._pipeline import Attempt
@@ -38,7 +39,7 @@ def reduce_across_sites(units: Sequence[Unit], sync: Sync, teams: Sequence[int])
     recovery = Recovery(units, sync, math.lcm(*teams))
     sent, model = _tell(watch, recovery.passes, sync), next(sync.model_numbers)
     for number, (unit, count) in enumerate(zip(units, teams)):
-        _Reducer(unit, sync, count, _NoAllReduce(unit.replicas), recovery, f"model {model} unit {number}", sent)
+        _Reducer(unit, sync, count, recovery, f"model {model} unit {number}", sent)
 
 
 def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt], None]:
@@ -57,21 +58,6 @@ def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt],
         outside.add(unit)
 
     return sent
-
-
-def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[], None]) -> int:
-    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'.
-
-    ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
-    """
-    counts, recovery = [], Recovery(units, sync)
-    for number, unit in enumerate(units):
-        if unit.is_taken_over:
-            raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
-        teams = teams_of(unit)
-        _Reducer(unit, sync, teams, None, recovery, f"unit {number}", lambda unit, attempt: None).before = before
-        counts.append(teams)
-    return math.lcm(*counts)
 
 
 def teams_of(unit: Unit) -> int:
@@ -125,49 +111,57 @@ class _NoAllReduce(dist.ProcessGroup):
         self.asked = Options(opts.reduceOp).reduction, tensors[0].dtype
 
 
-class _Reducer:
-    """Takes over the end of one unit's backward pass. Its ``name`` is the same at every rank, and no other unit's."""
+def take_over(unit: Unit, post_backward: Callable[[], None]) -> None:
+    unit.take_over(post_backward)
+    if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, _compat.groups.ProcessGroup):
+        unit.replace_default_reduce_scatter(_ReduceScatter)
 
-    def __init__(
-        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, name: str,
-        sent: Callable[[Unit, Attempt], None],
-    ) -> None:
-        self._name = name
-        self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
-        self.before: Callable[[], None] = lambda: None
-        unit.take_over(self._post_backward)
-        if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, _compat.groups.ProcessGroup):
-            unit.replace_default_reduce_scatter(_ReduceScatter)
+
+def take_shares(unit: Unit, replicas: Any, reduce: Callable[[Sequence[Any], Sequence[Any]], None]) -> None:
+    """End the unit's backward pass, and give ``reduce`` the parameters for which that has made gradients, and those."""
+    params = unit.parameters
+    if unit.has_gradient_hooks:
+        raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
+    if unit.has_all_reduce_hook:
+        raise ValueError("set_all_reduce_hook() would see one site's gradient, and not the sum: change .grad after backward()")
+    earlier = [param.grad for param in params]
+    try:
+        for param in params:
+            param.grad = None
+        unit.post_backward(replicas)
+        shares = [(param, param.grad) for param in params if param.grad is not None]
+    finally:
+        for param, grad in zip(params, earlier):
+            param.grad = grad
+    if shares:
+        with torch.no_grad(), unit.after_post_backward():
+            reduce(*zip(*shares))
+
+
+def sum_of(unit: Unit, name: str, teams: int, params: Sequence[Any], shares: Sequence[Any], op: Reduction, dtype: Any) -> Collective:
+    """The unit's ``name`` is the same at every rank, and no other unit's."""
+    reduced, ids = _collectives.all_reduce([share.to_local() for share in shares], op, dtype), set(map(id, params))
+    subject = f"{name} {[id(param) in ids for param in unit.parameters]}"
+    return replace(reduced, subject=subject).in_teams(teams, f"gradients {op} {dtype} {[param.numel() for param in params]}")
+
+
+class _Reducer:
+    """Takes over the end of one unit's backward pass."""
+
+    def __init__(self, unit: Unit, sync: Sync, teams: int, recovery: Recovery, name: str, sent: Callable[[Unit, Attempt], None]) -> None:
+        self._name, self._stand_in = name, _NoAllReduce(unit.replicas)
+        self._unit, self._sync, self._teams, self._recovery, self._sent = unit, sync, teams, recovery, sent
+        take_over(unit, self._post_backward)
 
     def _post_backward(self) -> None:
-        self.before()
-        unit, params = self._unit, self._unit.parameters
-        if unit.has_gradient_hooks:
-            raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
-        if unit.has_all_reduce_hook:
-            raise ValueError("set_all_reduce_hook() would see one site's gradient, and not the sum: change .grad after backward()")
-        self._recovery.before_adding(unit)
-        earlier = [param.grad for param in params]
-        try:
-            for param in params:
-                param.grad = None
-            unit.post_backward(self._stand_in or unit.replicas)
-            shares = [(param, param.grad) for param in params if param.grad is not None]
-        finally:
-            for param, grad in zip(params, earlier):
-                param.grad = grad
-        if shares:
-            with torch.no_grad(), unit.after_post_backward():
-                self._reduce_across_sites(*zip(*shares))
-        self._recovery.note(unit)
+        self._recovery.before_adding(self._unit)
+        take_shares(self._unit, self._stand_in, self._reduce_across_sites)
+        self._recovery.note(self._unit)
 
     def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
-        op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._unit.reduce_dtype)
-        reduced = _collectives.all_reduce([share.to_local() for share in shares], op, dtype)
-        sync, held, ids = self._sync, self._unit in self._recovery.holding, set(map(id, params))
-        subject = f"{self._name} {[id(param) in ids for param in self._unit.parameters]}"
-        signature = f"gradients {op} {dtype} {[param.numel() for param in params]}"
-        work = sync.start(replace(reduced, blank=0.0, subject=subject).in_teams(self._teams, signature), in_order=True)
+        sync, held = self._sync, self._unit in self._recovery.holding
+        reduced = sum_of(self._unit, self._name, self._teams, params, shares, *self._stand_in.asked)
+        work = sync.start(replace(reduced, blank=0.0), in_order=True)
         if held:  # no undo can give those back
             self._recovery.takers[self._unit] = work.operation.attempt
         self._sent(self._unit, work.operation.attempt)

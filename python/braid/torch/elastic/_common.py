@@ -6,7 +6,6 @@ import copy
 import math
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import replace
 from typing import Any
 
 import torch
@@ -22,7 +21,6 @@ from .._models._spoilt import local
 from .._models.fsdp import teams_of
 from ._fixed import Fixed
 from ._frozen import LEAVE, STEP, Freezes
-from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
@@ -82,13 +80,12 @@ class Common:
         unstepped: The names of the weights that have had no outer step.
         fixed: What the model has besides, which no round syncs.
         freezes: Which of the weights the script has frozen since.
-        unsaved: The model's buffers that no state_dict() has.
         was_replaced: A state that differs from it has been loaded.
     """
 
     def __init__(self, model: torch.nn.Module, inner_steps: int, fragments: int) -> None:
         _reshard(model)
-        self._model, self._settings = model, {"inner_steps": inner_steps, "fragments": fragments}
+        self.model, self._settings = model, {"inner_steps": inner_steps, "fragments": fragments}
         self._trained = {name: parameter for name, parameter in model.named_parameters() if parameter.requires_grad}
         self._frozen = {name: parameter for name, parameter in model.named_parameters() if not parameter.requires_grad}
         if any(parameter.is_meta or not parameter.is_floating_point() for parameter in self._trained.values()):
@@ -103,7 +100,7 @@ class Common:
         for number, buffer in enumerate(self.buffers.values()):
             self.outgoing.register_buffer(str(number), buffer.clone())
         self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
-        self.fixed, self.unsaved = Fixed(model), Unsaved([model])
+        self.fixed = Fixed(model)
         self.early_end: tuple[int, int] | None = None
         self.freezes = Freezes(self._trained, self.weights)
         self._first_states: dict[str, Any] = {}  # what the outer optimizer was made with, by weight. Most begin with nothing
@@ -112,14 +109,14 @@ class Common:
     def own(self) -> dict[str, Tensor]:
         """The model's tensors of which there are copies."""
         self._forget_forward()
-        _reshard(self._model)
-        if set(map(id, self._model.parameters())) != set(map(id, (self._trained | self._frozen).values())):
+        _reshard(self.model)
+        if set(map(id, self.model.parameters())) != set(map(id, (self._trained | self._frozen).values())):
             raise BraidError("the model has other parameters now, as after load_state_dict(assign=True): make DiLoCo after that")
         weights = {name: parameter.detach() for name, parameter in self._trained.items()}
         return weights | self._own_buffers()
 
     def _own_buffers(self) -> dict[str, Tensor]:
-        return {name: self._model.get_buffer(name) for name in self.buffers}
+        return {name: self.model.get_buffer(name) for name in self.buffers}
 
     def take_model(self) -> None:
         self.fixed.check_layout()
@@ -131,7 +128,7 @@ class Common:
 
     def _forget_forward(self) -> None:
         """FSDP2 keeps the whole parameters of a pass that an exception cut short. A signal's handler may be in a live one."""
-        for unit in [unit for unit in Unit.all_of(self._model) if unit.is_in_forward]:
+        for unit in [unit for unit in Unit.all_of(self.model) if unit.is_in_forward]:
             if not any(frame.f_globals is vars(torch.nn.modules.module) for frame, _ in traceback.walk_stack(None)):
                 unit.rewind()
 
@@ -147,7 +144,7 @@ class Common:
         if state["settings"] != self._settings:
             raise BraidError(f"the run began with {state['settings']}, and this DiLoCo was given {self._settings}")
         self.fixed.compare(state.get("fixed", {}))
-        _reshard(self._model)
+        _reshard(self.model)
         tensors = self.state_dict()["tensors"]
         before = list(map(digest, tensors.values()))
         copy_all(tensors, state["tensors"])
@@ -220,7 +217,7 @@ class Exchange:
         self._maxima = torch.tensor([*self._work, *self._needs], dtype=torch.float64, device="cpu")
         size = sum(common.weights[name].numel() for name in self._sent)  # which all ranks know, though their shards differ
         for part in self._moves.tensor_split(1 + size // common.teams // _PART):
-            yield replace(_collectives.all_reduce([part], "avg"), blank=0.0).in_teams(common.teams, f"a fragment of {size}")
+            yield _collectives.all_reduce([part], "avg").in_teams(common.teams, f"a fragment of {size}")
         yield _collectives.all_reduce([self._mean_work], "avg")
         yield _collectives.all_reduce([self._maxima], "max")
 

@@ -22,6 +22,7 @@ from .._models._guard import digest
 
 Call = tuple[int | None, float]  # of attempts(): the epoch's number, and its end
 
+_LOOPS = "attempts", "iterations"
 _STAMP_BITS = 31
 _STAMPS = (1 << _STAMP_BITS) - 1
 NUMBER = "Give each loop a greater number than the last, at every site, as in attempts(n, epoch=epoch)"
@@ -38,7 +39,7 @@ def _name(call: Call) -> Call:
 def statement_of(frame: FrameType) -> str:
     """Which of its function's calls of attempts() a frame is at. Unlike a line's number, that outlasts most edits of a script."""
     earlier = (each for each in dis.get_instructions(frame.f_code) if each.offset < frame.f_lasti)
-    return f"{frame.f_code.co_name} {sum(each.argval == 'attempts' for each in earlier)}"
+    return f"{frame.f_code.co_name} {sum(each.argval in _LOOPS for each in earlier)}"
 
 
 def spelt(call: Call) -> str:
@@ -51,7 +52,7 @@ class Verdict(enum.Enum):
 
     AGREED = enum.auto()
     UNEVEN = enum.auto()  # sites with equal right differ in their states, which is for the guard to judge
-    VOID = enum.auto()  # another site was out of step: try again
+    VOID = enum.auto()  # another site was out of step: sum again
     FOLLOW = enum.auto()  # the members have left their loops, and this site must too
     MISSED = enum.auto()  # the same, but it is too late to: this site needs a later state
     ASTRAY = enum.auto()  # this site's script is in another epoch
@@ -78,6 +79,10 @@ class History:
         if call[0] is not None:
             self.least, self.greatest = min(self.least, call[0]), call[0]
 
+    def has_left(self, call: Call) -> bool:
+        is_earlier = call == self.previous or (call[0] is not None and call[0] < self.greatest)
+        return call != self.present and (is_earlier or _name(call) in self.left)
+
 
 class Epochs:
     """Where the members' scripts are, and where this site's is.
@@ -87,7 +92,7 @@ class Epochs:
         statement: Where the script made that.
         began: The iteration at which it last made one, other than after an epoch that it passed over. At first, its checkpoint's.
         since: The commit at which this site last fetched a state, or 0 if it has only had its own.
-        has_tried: It has entered an attempt of its last call.
+        has_tried: It has begun a sum in its last call.
     """
 
     def __init__(self) -> None:
@@ -137,9 +142,7 @@ class Epochs:
 
     def is_over(self) -> bool:
         """Whether the members have gone on from the script's call."""
-        history, number = self.history, self.call[0]
-        is_earlier = self.call == history.previous or (number is not None and number < history.greatest)
-        return self.call != history.present and (is_earlier or _name(self.call) in history.left)
+        return self.history.has_left(self.call)
 
     def passed_end(self) -> float:
         """The iteration at which the members ended an epoch that is passed over, as far as is known."""
@@ -194,6 +197,11 @@ class Epochs:
         """Numbers whose maxima bound the stamps of the sites that have had the state longest, all stamps, and all positions."""
         since, stamp, position = min(self.since, _STAMPS) << _STAMP_BITS, self._stamp, digest((self.history.present, iteration))
         return [-(since | stamp), -(since | _STAMPS - stamp), -stamp, stamp, -position, position]
+
+    @staticmethod
+    def counts(maxima: list[int]) -> bool:
+        """Whether the step counts for the sites that have had the state longest."""
+        return -maxima[2] == maxima[3] or -maxima[0] & _STAMPS != _STAMPS - (-maxima[1] & _STAMPS)
 
     def judge(self, iteration: int, maxima: list[int]) -> Verdict:
         """A site that replays a step has had no part in its maxima."""

@@ -27,7 +27,7 @@ _HARMLESS: set[Any] = {bytes, np.dtype, np.ndarray, np.float64().__reduce__()[0]
 _HARMLESS |= {type(np.dtype(code)) for code in np.typecodes["All"] if code not in "OV"}  # those may hold any object
 
 
-def _is_plain(tensor: Tensor) -> bool:
+def is_flat(tensor: Tensor) -> bool:
     """Whether its memory has no gaps, and says all that there is to say."""
     if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized or tensor.is_conj() or tensor.is_neg():
         return False
@@ -42,7 +42,7 @@ class Packed:
     """
 
     def __init__(self, description: Any, tensors: Mapping[int, Tensor]) -> None:
-        self._plain = {number: tensor for number, tensor in tensors.items() if _is_plain(tensor)}
+        self._plain = {number: tensor for number, tensor in tensors.items() if is_flat(tensor)}
         layouts = {number: (list(tensor.shape), tensor.stride(), tensor.dtype) for number, tensor in self._plain.items()}
         others = {number: tensor.to("cpu", copy=True) for number, tensor in tensors.items() if number not in self._plain}
         torch.save((description, layouts, others), file := io.BytesIO())
@@ -63,13 +63,18 @@ class Packed:
         return data
 
 
-def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
-    """The description, and tensors on the CPU that share no memory with the bytes."""
-    start = 8 + int.from_bytes(data[:8].tobytes(), "little")
+def head_of(data: Bytes) -> tuple[int, Any]:
+    """Where the head ends, and what it holds."""
+    end = 8 + int.from_bytes(data[:8].tobytes(), "little")
     harmless = _HARMLESS | private_placements()
     # The block's end forbids all that it was given, even what the script had allowed.
     with torch.serialization.safe_globals(list(harmless.difference(torch.serialization.get_safe_globals()))):
-        description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
+        return end, torch.load(io.BytesIO(data[8:end].data), weights_only=True)
+
+
+def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
+    """The description, and tensors on the CPU that share no memory with the bytes."""
+    start, (description, layouts, tensors) = head_of(data)
     for number, (shape, stride, dtype) in layouts.items():
         tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
         raw(tensor).copy_(torch.from_numpy(data[start : start + tensor.nbytes]))

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import replace
-from typing import Any, Iterator, Literal, Mapping
+from typing import Any, Callable, Iterator, Mapping, Sequence
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -14,15 +14,16 @@ from .. import _compat
 from .._compat.buffers import slots
 from .._compat.fsdp import Unit
 from .._data import _collectives
+from .._data._collectives import Collective
 from .._data._staging import raw
 from .._models import fsdp
 from .._models._forecast import Forecast
 from .._models._guard import digest
+from .._steps._sums import Sums
 from .._steps.sync import Sync
-from ._undo import Undo
-from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
+Add = Callable[..., None]  # adds collectives to the iteration's sum
 
 MOST_SITES = 32
 
@@ -45,17 +46,16 @@ class Gradients:
     DDP leaves a gradient alone if no rank of its own world used the parameter, though another site may have.
     So the sites also agree on which parameters have gradients, and each is given its average here.
 
-    ``name`` is the same at every site, and no other model's. Beside FSDP2, DDP must not wait for the averages:
-    that would commit the step before FSDP2's last unit is in it.
+    ``name`` is the same at every site, and no other model's.
     """
 
-    def __init__(self, ddp: DistributedDataParallel, sync: Sync, name: str, is_beside_fsdp: bool) -> None:
+    def __init__(self, ddp: DistributedDataParallel, sync: Sync, name: str, add: Add) -> None:
         if ddp.static_graph or not ddp.find_unused_parameters or ddp.process_group.size() != sync.site.sending.size:
             raise ValueError(
                 "give DDP the whole site, find_unused_parameters=True and no static_graph: otherwise it reorders "
                 "its buckets after one pass, and a site that restarts would add other gradients together"
             )
-        self._sync, self._name, self._is_beside_fsdp = sync, name, is_beside_fsdp
+        self._name, self._add = name, add
         self._averages: dict[Tensor, Tensor] = {}  # by parameter, its part of a bucket
         self._checked: dict[Tensor, tuple[int, ...]] = {}  # the strides that such a part has been seen to have
         self._used = torch.empty(0)
@@ -66,14 +66,10 @@ class Gradients:
     def _reduce(self, bucket: Any) -> torch.futures.Future[Tensor]:
         self._forecast.before_reducing()
         subject = f"{self._name} bucket {bucket.index()}"
-        parts = [replace(part, blank=0.0, subject=subject) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")]
         for parameter, part in _parts_of(bucket):
             self._averages[parameter] = part
             self._check_layout(parameter, part)
-        work = self._sync.start(*parts, outputs=[bucket.buffer()])
-        if not self._is_beside_fsdp:
-            return work.get_future().then(lambda future: future.value()[0])
-        self._sync.finish_with_backward(work)
+        self._add(*(replace(part, subject=subject) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")))
         unreduced: torch.futures.Future[Tensor] = torch.futures.Future()
         unreduced.set_result(bucket.buffer())  # apply() replaces what DDP makes of it
         return unreduced
@@ -91,9 +87,9 @@ class Gradients:
     def begin(self) -> None:
         self._averages.clear()
 
-    def send(self) -> None:
+    def collectives(self) -> list[Collective]:
         self._used = torch.tensor([parameter.grad is not None for parameter in self._averages], dtype=torch.bool, device="cpu")
-        self._sync.finish_with_backward(self._sync.all_reduce(self._used, "max"))
+        return [_collectives.all_reduce([self._used], "max")]
 
     @torch.no_grad()
     def apply(self) -> None:
@@ -105,6 +101,42 @@ class Gradients:
                 parameter.grad = None  # a site that replays a step may have used what no member did
 
 
+class Shards:
+    """Averages FSDP2's units across the sites, once it has made the site's gradients. ``before`` is called as each unit's pass ends.
+
+    Attributes:
+        teams: How many ranks make one replica.
+    """
+
+    def __init__(self, units: Sequence[Unit], sync: Sync, add: Add, before: Callable[[], None]) -> None:
+        self._add, self._before, self.sums = add, before, Sums()
+        self._forecast = Forecast(sync.job, (parameter for unit in units for parameter in unit.parameters))
+        self.teams = math.lcm(*(self._take_over(unit, f"unit {number}") for number, unit in enumerate(units)))
+
+    def _take_over(self, unit: Unit, name: str) -> int:
+        if unit.is_taken_over:
+            raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
+        teams = fsdp.teams_of(unit)
+
+        def reduce(parameters: Sequence[Tensor], shares: Sequence[Tensor]) -> None:
+            self._add(fsdp.sum_of(unit, name, teams, parameters, shares, "avg", unit.reduce_dtype))
+            self.sums.expect(parameters, shares)
+
+        def post_backward() -> None:
+            self._before()
+            fsdp.take_shares(unit, unit.replicas, reduce)
+
+        def before_forward(*unused: object) -> None:
+            if not unit.is_in_forward:
+                self._forecast.before_forward()
+
+        fsdp.take_over(unit, post_backward)
+        unit.before_backward(lambda: unit.holds_back or self._forecast.before_reducing())
+        for module in unit.entries:
+            module.register_forward_pre_hook(_compat.dynamo.untraced_hook(before_forward), prepend=True)
+        return teams
+
+
 class Buffers:
     """Gives every rank the buffers of the first member's first rank, as DDP does within one world.
 
@@ -113,8 +145,8 @@ class Buffers:
     Where a site's ranks have different buffers, each team does so by itself.
     """
 
-    def __init__(self, module: torch.nn.Module, sync: Sync, rank: int) -> None:
-        self._module, self._sync, self._rank = module, sync, rank
+    def __init__(self, module: torch.nn.Module, rank: int) -> None:
+        self._module, self._rank = module, rank
         saved = module.state_dict(keep_vars=True).values()
         kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
         self._kept = {name for name, buffer in module.named_buffers() if id(buffer) in kept}
@@ -126,14 +158,15 @@ class Buffers:
     def digests(self) -> list[int]:
         return [digest(tensor) for tensor in self._tensors()]
 
-    def send(self, teams: int, lag: int = 0) -> None:
+    def collectives(self, teams: int, lag: int = 0) -> list[Collective]:
         """Sites with a greater ``lag`` come after all the others."""
         self._agreed, ranks = None, MOST_SITES * torch.distributed.get_world_size()
         place = min(lag, (1 << 31) // ranks - 1) * ranks + self._rank
         if self._filled() or teams > 1:  # another team may have some
             self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | place << 32
             least = _collectives.all_reduce([self._agreed], "min")
-            self._sync.finish_with_backward(self._sync.start(least if teams == 1 else least.in_teams(teams, "buffers")))
+            return [least if teams == 1 else least.in_teams(teams, "buffers")]
+        return []
 
     def apply(self) -> None:
         if self._agreed is not None:
@@ -167,67 +200,48 @@ class Replica:
     Attributes:
         teams: How many different parts of them the site's ranks hold: see Channel.
         buffer_teams: The same for their buffers. It is part of the job's state.
-        unsaved: Their buffers that no state_dict() has.
     """
 
-    def __init__(self, state: Mapping[str, object], sync: Sync, rank: int) -> None:
-        self._modules = [part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)]
-        wrappers = [m for module in self._modules for m in module.modules() if isinstance(m, DistributedDataParallel)]
-        units = [unit for module in self._modules for unit in Unit.all_of(module)]
+    def __init__(self, state: Mapping[str, object], sync: Sync, rank: int, add: Add) -> None:
+        self.models = [part for _, part in sorted(state.items()) if isinstance(part, torch.nn.Module)]
+        wrappers = [m for module in self.models for m in module.modules() if isinstance(m, DistributedDataParallel)]
+        units = [unit for module in self.models for unit in Unit.all_of(module)]
         if not wrappers and not units:
             raise ValueError("give Elastic the model as DistributedDataParallel or fully_shard() returned it")
-        self.teams = fsdp.average_across_sites(units, sync, self._refuse_old_gradients)
+        self._shards = Shards(units, sync, add, self._refuse_old_gradients)
+        self.teams = self._shards.teams
         in_ddp = [parameter for ddp in wrappers for parameter in ddp.parameters() if parameter.requires_grad]
         for parameter in in_ddp:
             parameter.register_hook(lambda gradient: self._refuse_old_gradients())
         self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
-        unsharded = [parameter for module in self._modules if not Unit.all_of(module) for parameter in module.parameters()]
-        self.undo = Undo(self._modules, [*unsharded, *(parameter for unit in units for parameter in unit.parameters)], in_ddp, state)
-        self.unsaved = Unsaved(self._modules)
-        self._buffers = [Buffers(module, sync, rank) for module in self._modules]
-        self._gradients = [Gradients(ddp, sync, f"model {number}", bool(units)) for number, ddp in enumerate(wrappers)]
-        self._parts = [*self._gradients, *self._buffers]
+        self._buffers = [Buffers(module, rank) for module in self.models]
+        self._gradients = [Gradients(ddp, sync, f"model {number}", add) for number, ddp in enumerate(wrappers)]
         self._site, self.buffer_teams = sync.site.sending, 1
         sizes = ([group.size() for group in (unit.shards, unit.replicas) if group is not None] for unit in units)
         self._only_shards = all(math.prod(each) == self._site.size for each in sizes)  # and so every rank computes the whole model
-        self._sent = self._before_gradients = False
-        self._had_gradients: list[int] = []  # as the attempt's first was added
+        self._before_gradients = False
 
     def count_buffer_teams(self) -> int:
         """All ranks share theirs only if they compute the same, unlike those of tensor parallelism, and start with the same. Every rank must call it."""
         alike = len(self._site.exchange(digest([buffers.digests() for buffers in self._buffers]))) == 1
         return 1 if alike and self._only_shards else self.teams
 
-    def begin(self, place: object) -> None:
-        self._before_gradients = True
+    def begin(self) -> None:
+        self._before_gradients, self._shards.sums = True, Sums()
         for gradients in self._gradients:
             gradients.begin()
-        self.undo.begin(place)
-
-    def enter(self) -> str:
-        """The `with` block begins. Returns why the attempt must not, if there is a reason."""
-        return self.undo.enter()
-
-    def accept(self) -> str:
-        """The step has committed. Returns why the attempt must not count, if there is a reason."""
-        return self.undo.accept()
-
-    def end(self) -> str:
-        """The loop's body has ended. Returns why the site must not go on, if there is a reason."""
-        return self.undo.end()
 
     def _refuse_old_gradients(self) -> None:
-        """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
+        """Look just before an iteration's first gradient is added, since many loops call zero_grad() after the forward pass."""
         if not self._before_gradients:
             return
         gradients = (parameter.grad for parameter in self._trained if parameter.grad is not None)
         if any((grad.to_local() if hasattr(grad, "to_local") else grad).any() for grad in gradients):
             raise BraidError(
-                "an attempt must not add to the gradients of earlier ones, which a failure or a site's return would lose: call "
-                "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
+                "an iteration must not add to the gradients of earlier ones, which a site's return would lose: call "
+                "model.zero_grad() in every iteration, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
             )
-        self._before_gradients, self._had_gradients = False, self.with_gradients()
-        self.undo.trained.is_under_way = True
+        self._before_gradients = False
 
     def with_gradients(self) -> list[int]:
         """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
@@ -236,33 +250,21 @@ class Replica:
     def reset_gradients(self, kept: list[int]) -> None:
         """Leave these parameters a gradient of zero, and all others none."""
         gradients = [self._trained[i].grad for i in kept]
-        for module in self._modules:
+        for module in self.models:
             module.zero_grad()
         for i, gradient in zip(kept, gradients):
             self._trained[i].grad = torch.zeros_like(self._trained[i]) if gradient is None else gradient.detach().zero_()
 
-    def send(self) -> None:
-        """Add to the backward pass's step what the sites must agree on besides the gradients."""
-        self.undo.look()
-        for gradients in self._gradients:
-            gradients.send()
-        for buffers in self._buffers:
-            buffers.send(self.buffer_teams)
-        self._sent = True
+    def end_pass(self) -> None:
+        self._shards.sums.place()
+
+    def collectives(self) -> list[Collective]:
+        """What the sites must agree on besides the gradients."""
+        used = [each for gradients in self._gradients for each in gradients.collectives()]
+        return used + [each for buffers in self._buffers for each in buffers.collectives(self.buffer_teams)]
 
     def apply(self) -> None:
-        """The step has committed. A second call does nothing, and so keeps the caller's changes, such as clipping."""
-        for part in self._parts if self._sent else []:
+        """The sum counts."""
+        self._shards.sums.add(None)
+        for part in (*self._gradients, *self._buffers):
             part.apply()
-        self._sent = False
-
-    def put_back(self, after: Literal["block", "body"]) -> str:
-        """The step has failed: leave no trace of the iteration. Returns what has changed and cannot be put back, if anything."""
-        self._sent = False
-        change = self.undo.fail() if after == "block" else self.undo.put_back()
-        self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)
-        return change
-
-    def lasting_change(self) -> str:
-        """What the failed block left changed and is so still, if it is too late to put that back."""
-        return "a trained parameter" if self.undo.trained.is_still_written() else ""

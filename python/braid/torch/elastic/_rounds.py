@@ -2,24 +2,24 @@
 
 from __future__ import annotations
 
+import inspect
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
 from torch import Tensor
 
 from ..._arrays import Bytes
-from ...errors import DivergedError, JobLostError
+from ...errors import BraidError, DivergedError, JobLostError
 from ...job import Job
 from .._layout import log
-from .._steps._work import Work
-from .._steps.sync import Sync
 from ._common import Common, Exchange
 from ._epochs import Verdict
+from ._member import Attempt, Member
 from ._replica import Buffers
 from ._schedulers import CLAIM_LENGTH, Schedulers
-from .elastic import Attempt, Elastic
+from ._state import Digests
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
 _UNSYNCED = (
@@ -28,32 +28,18 @@ _UNSYNCED = (
 )
 
 
-class _Unwatched(Sync):
-    """The model's backward passes are no part of its steps, and nothing waits for a result before the commit."""
-
-    def __init__(self, *args: Any) -> None:
-        super().__init__(*args)
-        self.follows_backward = False
-
-    def finish_with_backward(self, work: Work) -> None:
-        pass
-
-
 class _Replica:
     """In place of Elastic's: no gradient leaves the site, and the buffers that travel are copies."""
 
-    def __init__(self, common: Common, sync: Sync, rank: int) -> None:
+    def __init__(self, common: Common, rank: int) -> None:
         self.teams = self.buffer_teams = common.teams
-        buffers = Buffers(common.outgoing, sync, rank)
-        self.lag = 0  # the iterations that this site's buffers lack
-        self.send, self.apply = lambda: buffers.send(self.teams, self.lag), buffers.apply
-        self.begin = self.end = self.put_back = self.with_gradients = self.reset_gradients = lambda *unused: None
-        self.enter = self.accept = self.lasting_change = lambda: ""
-        self.unsaved = common.unsaved
+        self.models, self.buffers = [common.model], Buffers(common.outgoing, rank)
+        self.apply = self.buffers.apply
+        self.with_gradients = self.reset_gradients = lambda *unused: None
         self.count_buffer_teams = lambda: common.teams
 
 
-class Rounds(Elastic):
+class Rounds(Member):
     """A round may outlast the timeout, and the members admit a site and share their state only between two.
 
     A site that returns cannot know how long that will be. So it waits for both until the job ends.
@@ -61,17 +47,21 @@ class Rounds(Elastic):
     Each step says where the scripts have stopped. Once all have, it counts nowhere, and its round is taken again as the last.
     """
 
-    _new_sync = _Unwatched
-    _replica: Any
-
     def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
-        super().__init__(min_sites, options, schedulers=schedulers, **state)
+        super().__init__(min_sites, options, {"schedulers": schedulers, **state})
         self._schedulers, self._common = schedulers, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
-        self.members: list[str] = []  # of the last round, or else those from which the state after it came
+
+    def attempts(self, rounds: int) -> Iterator[Attempt]:
+        """A round comes again if its sync has not counted."""
+        return self._loop(inspect.currentframe(), rounds, 0)
+
+    def _to_compare(self, is_closing: bool = False) -> Digests:
+        """Unsaved buffers belong to each site's own model, which need be the others' only at the end. One look tells sooner."""
+        return super()._to_compare() if is_closing or self._iteration == 1 else self._state.digests()
 
     def _new_job(self, join: Callable[[], Job]) -> Job:
         """Each rank tries again by itself, since another may have got in just before its own deadline."""
@@ -82,7 +72,7 @@ class Rounds(Elastic):
                 log.warning("%s. It goes on waiting, since the others may be amid a round", error)
 
     def _new_replica(self, state: Mapping[str, Any]) -> Any:
-        return _Replica(state["common"], self._sync, self.rank)
+        return _Replica(state["common"], self.rank)
 
     def _fetch_state(self) -> Bytes:
         part = self._job._catch_up(math.inf)
@@ -131,11 +121,9 @@ class Rounds(Elastic):
         self._common.early_end = self.number, end
         return Verdict.VOID
 
-    def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
-        if self._all_have_stopped:  # which is no failure
-            attempt.committed, attempt._commits = False, self._job.commits
-        else:
-            super()._discard(attempt, verdict)
+    def _discard(self, verdict: Verdict) -> None:
+        if not self._all_have_stopped:  # which is no failure
+            super()._discard(verdict)
 
     @property
     def number(self) -> int:
@@ -177,13 +165,19 @@ class Rounds(Elastic):
     def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
         """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
         self._job.timeout, self._returning_since = self.timeout + round_time, None
-        self._replica.lag = lag
-        self._sync.begin()
-        self._sync.start(*exchange.collectives())
-        self._send_checks()
+        buffers = self._replica.buffers
+        self._send(*exchange.collectives())  # which writes the buffers' copies
+        self._send(*buffers.collectives(self._replica.teams, lag), *self._guard.collectives())
         # A sealed step starts the grace. A site may be the whole delay ahead of others, so with a grace it seals only to wait.
         if not self._job._spec["grace_ms"]:
             self._sync.commit(async_op=True)
 
-    def await_commit(self) -> None:
-        self._sync.commit()
+    def await_commit(self, attempt: Attempt) -> None:
+        try:
+            self._commit()
+        except BraidError as error:
+            self._explain(error)
+            raise
+        finally:
+            self._end_sum()
+        attempt.is_decided = True

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import copy
 import hashlib
+import io
 import itertools
+import pickle
 from dataclasses import replace
 from typing import Any, Callable, Iterator, Mapping, Protocol
 
@@ -14,11 +16,10 @@ import torch.distributed as dist
 
 from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError
-from .. import _compat
 from .._compat.buffers import slots
 from .._data._site import Channel, Landing
 from .._models._guard import digest
-from ._packed import Packed, unpack
+from ._packed import Packed, head_of, is_flat, unpack
 from ._unsaved import Unsaved
 
 Tensor = torch.Tensor
@@ -31,56 +32,110 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> Any: ...
 
 
+class Snapshot(pickle.Pickler):
+    """This rank's part of a state. ``keep`` is given the number and the shard of each tensor that falls to it."""
+
+    def __init__(self, content: dict[str, Any], team: Channel, unsaved: Unsaved, keep: Callable[[int, Tensor], Tensor]) -> None:
+        super().__init__(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+        self._size, self._rank, self._unsaved, self._keep = team.size, team.rank, unsaved, keep
+        self._count, self._gpus = 0, set()
+        self.tensors: dict[int, Tensor] = {}
+        with torch.no_grad():
+            self.dump(content)
+        self.clear_memo()
+        self._outline = file.getvalue()
+
+    def reducer_override(self, tensor: Any) -> Any:
+        if not isinstance(tensor, Tensor):
+            return NotImplemented
+        number, layout, self._count = self._count, None, self._count + 1
+        if hasattr(tensor, "to_local"):
+            layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
+            tensor = tensor.to_local()
+        if number % self._size == self._rank:
+            self.tensors[number] = self._keep(number, tensor.detach())
+            self._gpus.update([tensor.device] if tensor.is_cuda else [])
+        return _Taken, (number, layout)
+
+    def pack(self) -> Packed:
+        for gpu in self._gpus:
+            torch.cuda.synchronize(gpu)  # nothing has waited for the copies
+        index, unsaved = self._unsaved.save()
+        tensors = self.tensors | {~place: tensor for place, tensor in enumerate(unsaved)}
+        return Packed({**pickle.loads(self._outline), "unsaved": index}, tensors)
+
+
+def progress_of(part: Bytes) -> Any:
+    with torch.serialization.safe_globals([_Taken]):
+        return head_of(part)[1][0]["progress"]
+
+
 class State:
     """The objects that Elastic was given.
 
     The ranks of a team (see Channel) hold the same, so each saves only its share of the tensors.
-    Every rank saves the digests of all that it holds, and one that loads must arrive at those.
-    Each also saves all its unsaved buffers, under negative numbers, for its peer alone.
+    Each also saves its unsaved buffers, under negative numbers, for its peer alone.
     """
 
     def __init__(self, parts: Mapping[str, Stateful], site: Channel, teams: int, unsaved: Unsaved) -> None:
         self._unsaved = unsaved
         self._parts, self._site, self._team = parts, site, site.in_teams(teams)
+        self._copies: dict[int, tuple[object, Tensor]] = {}  # the last snapshot's, each with its source's layout
 
     def named(self) -> list[tuple[str, Any]]:
         """The tensors and plain values in it."""
         return _named(self._dicts())
 
     def digests(self) -> Digests:
-        return _digests(self._dicts())
+        return _digests(self._dicts(), self._unsaved.ignores)
 
-    def pack(self, progress: Any) -> Packed:
-        """This rank's part, which must be read before the state changes. ``progress`` travels with it."""
-        dicts, numbers, share = self._dicts(), itertools.count(), {}
+    def advice_on(self, name: str) -> str:
+        """A sentence on a part that differs, if it may be meant to."""
+        if name in dict(self._unsaved.to_compare()):
+            own = f"call ignore({name.rpartition('.')[2]!r}) before the loop if each site may have its own"
+            return f". DDP would keep that buffer equal, but it is in no state_dict(): register it with persistent=True, or {own}"
+        if isinstance(dict(self.named()).get(name), (bytes, bytearray)):
+            return f". If equal states may differ in those bytes, as pickles do, call ignore({name!r}) before the loop"
+        return ""
 
-        def take_out(tensor: Tensor) -> _Taken:
-            number, layout = next(numbers), None
-            if hasattr(tensor, "to_local"):
-                layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
-                tensor = tensor.to_local()
-            if number % self._team.size == self._team.rank:
-                share[number] = tensor.detach()
-            return _Taken(number, layout)
+    def pack(self, progress: Any, with_digests: bool = False) -> Packed:
+        """This rank's part, which must be read before the state changes. ``progress`` travels with it.
 
-        outline = _replaced(Tensor, take_out, dicts)
-        index, unsaved = self._unsaved.save()
-        share.update({~place: tensor for place, tensor in enumerate(unsaved)})
-        return Packed({"progress": progress, "outline": outline, "digests": _digests(dicts), "unsaved": index}, share)
+        With the digests of all that each rank holds, one that loads it learns whether the team's ranks held the same.
+        """
+        dicts = self._dicts()
+        content = {"progress": progress, "outline": dicts, "digests": _digests(dicts, self._unsaved.ignores) if with_digests else []}
+        return Snapshot(content, self._team, self._unsaved, lambda number, tensor: tensor).pack()
+
+    def snapshot(self, progress: Any) -> Snapshot:
+        """A copy in host memory, which lasts until the next."""
+        return Snapshot({"progress": progress, "outline": self._dicts(), "digests": []}, self._team, self._unsaved, self._copy)
+
+    def _copy(self, number: int, tensor: Tensor) -> Tensor:
+        if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized:
+            return tensor.to("cpu", copy=True)
+        layout = tensor.shape, tensor.stride(), tensor.dtype
+        if number not in self._copies or self._copies[number][0] != layout:
+            if not is_flat(tensor):
+                return tensor.to("cpu", copy=True)
+            with torch.inference_mode(False):
+                self._copies[number] = layout, torch.empty_like(tensor, device="cpu", pin_memory=tensor.is_cuda)
+        return self._copies[number][1].copy_(tensor, non_blocking=tensor.is_cuda)
 
     def load(self, part: Bytes, source: list[str], first: bool) -> Any:
         """Load what the ``source`` sites packed, and return its progress. Every rank of the site must.
 
-        All raise unless each then holds what its peer held. The ``first`` time, at which every site
+        All raise unless each then holds what it was given. The ``first`` time, at which every site
         loads, that may also have added something, as an optimizer does with its defaults.
         """
         with torch.serialization.safe_globals([_Taken]):
             parts, shares = zip(*map(unpack, self._gather(part)))
         mine = parts[self._team.rank]
-        saved = set(mine["digests"])
-        name = self._first_at_any_rank({leaf for other in parts for leaf in saved ^ set(other["digests"])})
+        name = self._first_at_any_rank({leaf for other in parts for leaf in set(mine["digests"]) ^ set(other["digests"])})
         if name:
-            raise DivergedError(name, source, [])
+            error = DivergedError(name, source, [])
+            error.args = (f"{error}{self.advice_on(name)}",)
+            raise error
         tensors = {number: tensor for share in shares for number, tensor in share.items()}
         meshes = {_name_of(leaf.device_mesh): leaf.device_mesh for _, leaf in self.named() if hasattr(leaf, "to_local")}
 
@@ -90,7 +145,8 @@ class State:
             mesh, placements, shape, stride = taken.layout
             return dist.tensor.DTensor.from_local(tensors[taken.number], meshes[mesh], placements, shape=shape, stride=stride)
 
-        dicts = _replaced(_Taken, put_in, mine["outline"])
+        dicts = copy.deepcopy(mine["outline"], {_Taken: put_in})
+        saved = set(mine["digests"] or _digests(dicts, self._unsaved.ignores))
         for key, stateful in self._parts.items():
             if isinstance(stateful, torch.nn.Module):
                 _make_room(stateful, dicts[key])
@@ -103,7 +159,7 @@ class State:
         if name:
             raise BraidError(
                 f"{name} is not what {', '.join(source)} saved, so this site has left the job: "
-                "load_state_dict() must restore every bit of what state_dict() gave"
+                f"load_state_dict() must restore every bit of what state_dict() gave{self.advice_on(name)}"
             )
         return mine["progress"]
 
@@ -135,6 +191,10 @@ class _Taken:
     def __init__(self, number: int, layout: Any) -> None:
         self.number, self.layout = number, layout
 
+    def __deepcopy__(self, memo: dict[Any, Any]) -> Tensor:
+        """A copy of the outline is the state. The memo says how to find its tensors."""
+        return memo[_Taken](self)
+
 
 def _name_of(mesh: Any) -> str:
     """The same for the corresponding mesh at every site."""
@@ -142,14 +202,11 @@ def _name_of(mesh: Any) -> str:
 
 
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Tensors, and values whose repr() is the same wherever they are equal. A device is each rank's own.
-
-    Bytes are left out, since equal states may pickle differently.
-    """
+    """Tensors, and values whose repr() is the same wherever they are equal. A device is each rank's own."""
     if isinstance(value, (Mapping, list, tuple)):
         for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
             yield from _leaves(f"{name}.{key}", item)
-    elif isinstance(value, (Tensor, int, float, complex, str, torch.dtype, np.generic)):
+    elif isinstance(value, (Tensor, int, float, complex, str, bytes, bytearray, torch.dtype, np.generic)):
         yield name, value
     elif isinstance(value, (set, frozenset)):  # whose order differs between processes
         yield name, sorted(digest(_digests({"": item})) for item in value)
@@ -162,22 +219,9 @@ def _named(dicts: Mapping[str, Any]) -> list[tuple[str, Any]]:
     return sorted((leaf for name, value in dicts.items() for leaf in _leaves(name, value)), key=lambda leaf: leaf[0])
 
 
-def _digests(dicts: Mapping[str, Any]) -> Digests:
-    return [(name, digest((name, digest(value)))) for name, value in _named(dicts)]
-
-
-def _replaced(kind: type, replacement: Callable[[Any], Any], state: Any) -> Any:
-    """A state with other leaves of one kind. Its dicts are copied, and not rebuilt, since a module's has its versions as an attribute."""
-
-    def visit(value: Any) -> Any:
-        if not isinstance(value, dict):
-            return replacement(value)
-        result = copy.copy(value)
-        for key, item in value.items():
-            result[key] = _replaced(kind, replacement, item)
-        return result
-
-    return _compat.state_dicts.map_leaves((kind, dict), visit, state, is_leaf=lambda value: isinstance(value, dict))
+def _digests(dicts: Mapping[str, Any], ignores: Callable[[str], bool] = lambda name: False) -> Digests:
+    named = [(name, value) for name, value in _named(dicts) if not (isinstance(value, (bytes, bytearray)) and ignores(name))]
+    return [(name, digest((name, digest(value)))) for name, value in named]
 
 
 def _make_room(model: torch.nn.Module, saved: Any) -> None:

@@ -110,6 +110,10 @@ class DiLoCo:
         """The sites that were in the last sync."""
         return self._rounds.members
 
+    def ignore(self, *names: str) -> None:
+        """Let each site have its own buffers of these names, if they are not persistent. See Elastic.ignore()."""
+        self._rounds.ignore(*names)
+
     def iterations(self, count: int) -> Iterator[int]:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
@@ -232,7 +236,7 @@ class DiLoCo:
         common, rounds, progress, fragments = self._common, self._rounds, self._progress, len(self._common.fragments)
         planned = ending = -(-count * fragments // self._inner_steps) - 1, count  # the last round, and its end
         exchange = None  # kept for the round's next attempt
-        for attempt in rounds.attempts(planned[0] + 1, epoch=0):
+        for attempt in rounds.attempts(planned[0] + 1):
             if ending != (ending := common.early_end or planned):
                 exchange = None
             last, count = ending[0], max(ending[1], common.iteration - self._delay)  # a site that has gone may have synced more
@@ -259,12 +263,11 @@ class DiLoCo:
             rounds.send(exchange, max(0, send_at - reached), self._round_time())
             if trains:
                 yield from progress.train_to(end, common.iteration)
-            with attempt:
-                rounds.await_commit()
+            rounds.await_commit(attempt)
             if attempt.committed:
                 just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []
                 exchange.apply(self._outer, self._keep, progress.has_trained, just_synced)
-                common.iteration, rounds.members, exchange = end, attempt.members, None
+                common.iteration, exchange = end, None
                 if progress.has_stopped and progress.next < send_at and number != last:
                     self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")
 

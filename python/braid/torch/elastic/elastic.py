@@ -1,814 +1,191 @@
 """A training loop that goes on when sites are lost, and takes them back.
 
-Its job has three kinds of step. Which comes next follows from the state alone, so a site that replays them takes the same.
+A process runs each iteration at most once, and nothing is undone. Only the sum is repeated:
 
-    the start      gives every site the state of the first, or of the newest checkpoint
-    an attempt     reduces the gradients of one iteration
-    closing steps  follow the last iteration: they compare the states, and go on while a site may yet fetch one
+    as an iteration begins    the declared state is copied. That snapshot is all that a site hands over until the sum has counted
+    during backward()         the gradients set off, and stay as they are
+    as backward() returns     the sum commits, or is sent again, or the site has been left out and fetches the members' state
+
+If the members are still in its iteration, a site that was left out goes on with the sum. Otherwise backward() raises
+ExcludedError, and the site loads their state as the loop asks for the next iteration. See journal/run-once.md.
 """
 
 from __future__ import annotations
 
-import atexit
-import dis
-import functools
 import inspect
 import math
-import os
-import secrets
-import sys
-import threading
-import time
-import weakref
-from collections import Counter
-from contextlib import suppress
-from datetime import timedelta
-from types import FrameType
-from typing import Any, Callable, Generator, Iterator, Mapping
+from collections.abc import Iterator, Mapping
+from typing import Any
 
-import numpy as np
 import torch
-import torch.distributed as dist
 
 from ..._arrays import Bytes
-from ...errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError, SettingsError
-from ...job import _FINISH_TIMEOUT, Job, locate
-from ...step import Step
-from .. import _compat, _ray
-from .._layout import Run, in_background, log
-from .._models._guard import Guard, digest
-from .._steps import _pipeline
-from .._steps.sync import Sync
-from ..backend import BraidProcessGroup
-from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
+from ...errors import BraidError, ExcludedError
+from .. import _compat
+from .._data._collectives import Collective
+from ._epochs import Epochs, Verdict
+from ._member import MOST_REFUSALS, ONCE, Attempt, Member, OneLoop
 from ._packed import Packed
-from ._passed import Embargo, PassedEpoch
-from ._replica import MOST_SITES, Replica
-from ._state import Digests, State, Stateful
+from ._passed import Embargo
+from ._replica import Replica
+from ._state import Snapshot, Stateful
 
-_BEHIND = -1  # what a rank tells its neighbours in place of its count of commits
-_FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which the job goes on
-# The causes of aborts that waiting does not remove, as when sites make different calls, and how many in a row show that no retry does.
-_LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged", "mislabelled", "announced", "finished"), 10
-_LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
-_PAUSE = 0.25  # seconds between steps that only wait for a site
-_PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
-_NO_CHECKPOINT = -1  # in place of its iteration, so that one of iteration 0 is preferred to none
-_NO_OFFER = 2 * _NO_CHECKPOINT - 1  # see Elastic._offers
-_OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
-_UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
-_ONE_CHECKPOINT = "launch it with one script, and with one checkpoint at all its hosts or at none"
-_MOST_STRAGGLES = 3  # mismatches for which closing steps go on after a break: each sends the sites that are still in their loops for the state
-_MOST_REFUSALS = 4  # of states that are behind the script. The second is new, unless the site has fallen behind again meanwhile
-_ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
-_LASTS = "a failed attempt has changed {}, which cannot be put back: change that only `if attempt.committed`"
+_COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends: turn that off, and compile only the model"
 
 
-def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
-    """Every site has as many hosts as this one, numbered in the same way from its first. ``call`` is given what joins this rank alone."""
-
-    def listed(site: str, host: int) -> int:
-        """A spare goes by the number of the host that it stands in for."""
-        return next((dead for dead, spare in (options.get("spares") or {}).get(site, {}).items() if spare == host), host)
-
-    hosts = [0] * dist.get_world_size()
-    dist.all_gather_object(hosts, listed(*locate()))
-    if len(set(Counter(hosts).values())) > 1:
-        raise ValueError(f"an elastic job needs equally many ranks on each host, but this site's are on hosts {hosts}")
-    _ray.check_launch(hosts, is_wrapped=True)
-    run, rank, places = Run(hosts, elastic=True), dist.get_rank(), sorted(set(hosts))
-    own_first = listed(locate()[0], run.first_host)
-    settings = {
-        "hosts": {site: {listed(site, first) + host - own_first for host in hosts} for site, first in run.first_hosts.items()},
-        "local_rank": hosts[:rank].count(hosts[rank]),
-        "local_size": hosts.count(hosts[rank]),
-        # The agent pairs ranks by their hosts, and what a rank carries follows from its number.
-        "layout": "" if hosts == sorted(hosts) else str([places.index(host) for host in hosts]),
-        "exclude_late": True,
-        "check_founders": False,  # the start gives them one state
-        "timeout": dist.default_pg_timeout.total_seconds(),
-    }
-    join = functools.partial(run.join, run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
-    try:
-        return call(join)
-    except SettingsError as error:
-        # Only the first host is refused by the other sites. It must be there to tell a host of its own that joins later.
-        all_refused, deadline = dist.barrier(async_op=True), time.monotonic() + _PASSING_TIME
-        while not all_refused.is_completed() and time.monotonic() < deadline:
-            time.sleep(_PAUSE)
-            with suppress(BraidError, TimeoutError):
-                join(timeout=_FINISH_TIMEOUT).close()
-        raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
-
-
-def _await_neighbours(job: Job) -> None:
-    """Wait for the site's other ranks to join. If the job ends first they can only join the next, which needs this rank too.
-
-    The barrier may end just as a rank turns to the next job. So that rank joins in the background, and none goes on while any does.
-    """
-    joining = None
-
-    def follow() -> None:
-        nonlocal joining
-        if joining is not None and joining.done():
-            joining = joining.result()
-        if joining is None and job._is_over(job.timeout):
-            joining = in_background(job._join_anew)
-
-    all_joined, pause = dist.barrier(async_op=True), 0.001
-    while not all_joined.is_completed():
-        follow()
-        time.sleep(pause)
-        pause = min(2 * pause, _PAUSE)
-    all_joined.wait()
-    are_joining = [False] * dist.get_world_size()
-    dist.all_gather_object(are_joining, joining is not None)
-    while any(are_joining):
-        time.sleep(_PAUSE)
-        follow()
-        dist.all_gather_object(are_joining, joining is not None)
-
-
-def _script() -> FrameType:
-    """The outermost frame of the main thread."""
-    frame = _compat.stack.current_frames()[threading.main_thread().ident or 0]
-    while frame.f_back:
-        frame = frame.f_back
-    return frame
-
-
-def _ran_to_its_end(script: FrameType) -> bool:
-    """An exit handler is told neither the status nor of sys.exit(), but the script's frame still shows whether it returned."""
-    return script is _script() or dis.opname[script.f_code.co_code[script.f_lasti]].startswith("RETURN")
-
-
-class Elastic:
+class Elastic(Member):
     """Trains with the other sites while at least ``min_sites`` remain, and keeps the given state the same at all.
 
         dist.init_process_group("nccl")
         elastic = braid.torch.Elastic(min_sites=4, model=model, optimizer=optimizer)
-        for attempt in elastic.attempts(10_000):
+        for iteration in elastic.iterations(10_000):
             optimizer.zero_grad()
-            with attempt:
-                loss_on(batch(attempt.iteration, elastic.rank)).backward()
-            if attempt.committed:
-                optimizer.step()
+            loss_on(batch(iteration, elastic.rank)).backward()
+            optimizer.step()
 
-    Each site is a PyTorch world of its own, so that it can be restarted by itself. The model is DDP's or
-    FSDP2's over that world. The sites that found the job start from the first one's state, unless another's
-    ``iteration`` is greater, and any other from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
+    Each site is a PyTorch world of its own, so that it can be restarted by itself. The model is DDP's or FSDP2's over that
+    world. The sites that found the job start from the first one's state, unless another's ``iteration`` is greater, and any
+    other from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
 
     Attributes:
         site: This site's name.
         rank: A number that no other rank of any site has, to draw data by. dist.get_rank() repeats at every site.
+        members: The sites whose gradients were in the last sum. It lacks this one while it replays what it missed.
     """
 
-    _new_sync: type[Sync] = Sync
-
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
-        _compat.version.check_version()
-        if isinstance(dist.group.WORLD, BraidProcessGroup):
-            raise ValueError('a "braid" world needs all its sites: init_process_group("nccl"), or "gloo", makes one of this site')
-        if min_sites < 1:
-            raise ValueError(f"min_sites must be at least 1, not {min_sites}")
-        if not os.environ.get("BRAID_JOB"):
-            raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
-        job = self._job = _join(min_sites, options or {}, self._new_job)
-        _await_neighbours(job)
-        self.site, self._iteration = job.site, 0
-        self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
-        self._sync = self._new_sync(job, dist.group.WORLD)
-        self._site = self._sync.site.sending
-        self._replica = self._new_replica(state)
-        self._state = State(state, self._site, self._replica.teams, self._replica.unsaved)
-        self._guard = Guard(self._sync, self._replica.teams)
-        self._first = job.sites[0]  # whose state the job starts from
-        self._has_checkpoint = False
-        # By site's id, what it last offered to start from: twice its checkpoint's iteration, and 1 more if all its ranks have that.
-        self._offers = np.full(MOST_SITES, _NO_OFFER)
-        self._called_at = 0  # the iteration with which the script called attempts()
-        self._is_stale = False  # the state is from before that, at some rank
-        self._loaded = False  # this site has had a state of the job's
-        # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
-        self._after_epoch: Callable[[], None] | None = None
-        self._passed: PassedEpoch | None = None  # if the last attempts() was passed over
-        self._sites_checkpoint = 0  # the greatest iteration that the site's ranks began with
-        self._unchanged: Digests | None = None  # the checkpoint's, if the first site passes over epochs too
-        self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo()
-        self._attempt: Attempt | None = None
-        self._has_failed = False  # that attempt has, and is still to be put back
-        self._must_leave = ""  # the reason, which is found where nothing can be raised
-        self._behind = job.behind
-        self._is_intact = False  # this rank was excluded from its last step, and still has the state after job.commits
-        self._closed_at = -1  # the last iteration whose closing steps are over
-        self._cut_short_at = -1  # the last at which another site went on instead
-        # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
-        self._token, self._maxima = 0, torch.empty(0)
-        self._failing_since: float | None = None
-        self._late: set[str] = set()  # the sites that have been waited for in vain since then
-        self._aborts = 0  # in a row, of a lasting cause
-        self._members = job.members  # as of the last step
-        self._missing_since: dict[str, float] = {}
-        self._returning_since: float | None = None
-        self._unused = True  # the script has yet to call attempts()
-        self._finished = False  # the last attempts() has ended, with its closing steps
-        atexit.register(self._exit, _script())
-
-    def _new_job(self, join: Callable[[], Job]) -> Job:
-        return join()
-
-    def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
-        return Replica(state, self._sync, self.rank)
-
-    @property
-    def iteration(self) -> int:
-        """How many attempts have committed. To resume from a checkpoint, set it before the first attempts().
-
-        After an epoch that is passed over it is that epoch's end, as it was for the members, so the next end may be worked out from it.
-        """
-        return self._passed.read_end() if self._passed else self._iteration
-
-    @iteration.setter
-    def iteration(self, iteration: int) -> None:
-        self._iteration, self._has_checkpoint = iteration, True
+        self._snapshot: Snapshot | None = None  # while the iteration's sum has yet to count
+        self._void = Embargo()
+        super().__init__(min_sites, options, state)
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
-        """Yield attempts until so many have committed. Between them it shares the state, or catches up.
+        """As iterations(), but each comes as an Attempt, whose `with` block catches ExcludedError."""
+        return OneLoop(self._loop(inspect.currentframe(), iterations, epoch), lambda attempt: attempt)
 
-        A site that returns knows each loop by its ``epoch``, or else by its end. So after a loop that was left early,
-        as with ``break``, the next needs a greater number, or else another end.
+    def iterations(self, end: float = math.inf, *, epoch: int | None = None) -> Iterator[int]:
+        """Yield the numbers of the iterations up to ``end``. Each must run one backward pass that reduces gradients.
+
+        That raises ExcludedError if the others have gone on without this site. The next number is then theirs, and comes
+        with their state. A site that returns knows each loop by its ``epoch``, or else by its end. So after a loop that was
+        left early, as with ``break``, the next needs a greater number, or else another end.
 
         Before it ends the sites compare their states, and wait for any that is catching up or has only just been lost.
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
-        self._epochs.statement = statement_of(inspect.currentframe().f_back)
-        call = self._epochs.new_call(iterations, epoch)
-        if self._has_failed:  # to put it back now would undo what the script has done since that loop
-            self._has_failed = self._is_intact = False
-            if reason := self._lasts(self._replica.lasting_change()):
-                self._leave_if(f"{reason}, or drop the iterator of a loop as soon as it is left")
-        return _OneLoop(self._attempts(call), lambda: self._end_body() if self._epochs.call is call else None)
+        return OneLoop(self._loop(inspect.currentframe(), end, epoch), lambda attempt: attempt.iteration)
 
-    def _attempts(self, call: Call) -> Generator[Attempt, None, None]:
-        epochs, iterations = self._epochs, call[1]
-        self._unused = self._finished = False
-        self._called_at = self._iteration
-        self._check_last_attempt()  # which the loop may have been left amid
-        self._begin_epoch(call)
-        while self._get_ready(iterations):
-            self._guard.measure(self._state.digests)
-            epochs.stamp(self._iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
-            self._replica.begin((call, self._iteration))
-            self._sync.riders[self] = self._ride
-            attempt = self._attempt = Attempt(self)
-            yield attempt
-            if epochs.call is not call:
-                raise BraidError(f"the loop over {spelt(call)} goes on after a later call. {NUMBER}")
-            if not attempt.ended:
-                raise BraidError(_ONCE)
-            self._check_last_attempt()
-            if attempt._ends_the_epoch:
-                return
-        if self._after_epoch:
-            end = int(min(epochs.passed_end(), self._iteration if self._loaded else self._sites_checkpoint))
-            self._passed = PassedEpoch(self.site, end, self._iteration, lambda: self._iteration == iterations and self._is_unchanged())
-            self._embargo = Embargo(self._parts, self._passed.save)
-        self._finished = self._closed_at == self._iteration != self._cut_short_at and not self._after_epoch
+    def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
+        return Replica(state, self._sync, self.rank, self._add)
 
-    @property
-    def passed_over(self) -> bool:
-        """Whether the last attempts() returned only because the job was further on. The others have ended that epoch: do not end it again.
+    def _begin_iteration(self) -> None:
+        self._least_commits = self._job.commits
+        self._snapshot = self._state.snapshot(self._progress())
+        self._replica.begin()
 
-        Until a script has looked at this, saving the model or the optimizer in such an epoch raises.
-        """
-        if self._passed:
-            self._passed.is_known = True
-        return self._passed is not None
+    # The sum.
 
-    def finish(self) -> None:
-        """Say that the run is finished, and close. A script that runs to its end just after closing steps does so too."""
-        if self._loaded:
-            self._job.finish()
-        self.close()
-
-    def close(self) -> None:
-        """Leave the job. The process's end does so too."""
-        atexit.unregister(self._exit)
-        if self._unused and self._iteration and not self._job.commits and not isinstance(sys.exc_info()[1], Exception):
-            self._tell_of_checkpoint()
-        self._unused = False
-        self._sync.close()
-
-    def _exit(self, script: FrameType) -> None:
-        if hasattr(sys, "last_value"):
-            return
-        if self._finished and _ran_to_its_end(script):
-            self.finish()
-        elif self._unused:
-            self.close()
-
-    def _tell_of_checkpoint(self) -> None:
-        """A script that resumes after its last epoch has nothing to do, but the others must not start from an older state."""
-        iteration, deadline = str(self._iteration), time.monotonic() + _FINISH_TIMEOUT
-        with suppress(BraidError):
-            while time.monotonic() < deadline:
-                step = self._job.step()
-                step.announce(iteration, _FINISH_TIMEOUT)
-                try:
-                    step.commit()
-                except AbortedError as error:
-                    if error.announcement == iteration:  # and not a step that had aborted already
-                        return
-
-    def _begin_epoch(self, call: Call) -> None:
-        passed, self._passed = self._passed, None
-        self._embargo.lift()
-        if self._after_epoch:
-            self._after_epoch()
-            self._epochs.follow(call, bool(passed and passed.is_read), self._loaded)
-            return
-        self._leave_if(self._epochs.begin(call, self._iteration))
-        if self._loaded and self._iteration > call[1]:
-            self._leave_if(f"{spelt(call)} comes after {self._iteration} iterations, so it has trained for longer than it was meant to")
-
-    def _enter_epoch(self) -> None:
-        """The site has loaded a state, and does not pass over its script's epoch."""
-        reason, self._after_epoch = self._epochs.enter(self._iteration), None
-        if any(self._site.exchange(bool(reason))):
-            self._leave_if(reason or f"another of its ranks cannot tell the members' epoch: {_ONE_CHECKPOINT}")
-
-    def _leave_if(self, reason: str) -> None:
-        if reason:
-            self.close()
-            raise BraidError(f"{self.site} has left the job: {reason}")
-
-    def _end_body(self) -> None:
-        """The loop asks for the next attempt, or is left. Only now has the script undone what it undoes by itself."""
-        has_failed, self._has_failed = self._has_failed, False
-        reason = self._lasts(self._replica.put_back("body")) if has_failed else self._replica.end()
-        if reason and not self._must_leave:
-            self._must_leave = reason
-            self._warn(reason)
-
-    def _lasts(self, change: str) -> str:
-        """Why the site must leave, if a failed attempt has made such a change. One that is behind is about to load a state."""
-        self._is_intact = self._is_intact and not change
-        return _LASTS.format(change) if change and not self._behind else ""
-
-    def _check_last_attempt(self) -> None:
-        """Raise if it has left a trace, or if a step has committed since it began, and was not counted."""
-        self._end_body()
-        self._leave_if(self._must_leave)
-        attempt = self._attempt
-        if attempt and self._job.commits != attempt._commits + attempt.committed and not self._behind:
-            raise BraidError(_ONCE)
-        self._attempt = None
-
-    def _get_ready(self, iterations: float) -> bool:
-        """Take the steps that come before the next attempt, and return whether there is one."""
-        if not self._loaded and self._lags_its_site():
-            return False
-        while True:
-            try:
-                self._get_level(iterations)
-                if self._epochs.is_over() or self._iteration > iterations or self._iteration == iterations == self._closed_at:
-                    return False
-                if self._after_epoch:
-                    self._enter_epoch()
-                if self._iteration < iterations or self._take_closing_steps():
-                    return self._iteration < iterations
-            except (JobLostError, InDoubtError, TimeoutError) as error:
-                if self._loaded and self._iteration == iterations:
-                    self._warn(f"it has the last iteration, but could not end with the others: {error}")
-                    return False
-                if self._loaded or not isinstance(error, JobLostError) or error.replaced:
-                    self._explain(error)
-                    raise
-                self._join_anew()
-
-    def _explain(self, error: BaseException) -> None:
-        if type(error) is JobLostError and not error.replaced:
-            raise JobLostError(
-                f"the job is over, and nobody has called it finished. {self.site} is at iteration {self._iteration}: if other sites got "
-                f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
-            ) from error
-
-    def _lags_its_site(self) -> bool:
-        """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
-        lags, any_lags = self._compare_calls()
-        while any_lags and not lags:
-            self._site.group.set_timeout(timedelta(seconds=_PASSING_TIME))
-            try:
-                lags, any_lags = self._compare_calls()
-            except RuntimeError as error:
-                raise BraidError(
-                    f"the ranks of {self.site} begin at different epochs, and those that are behind have not come back to attempts(), "
-                    f"perhaps for a collective between epochs: {_ONE_CHECKPOINT}"
-                ) from error
-            self._sync.site.set_timeout(self._job.timeout)
-        if lags and not self._after_epoch:
-            log.warning("%s, rank %d: it passes over epochs, since another rank of the site begins at a later one", self.site, self._site.rank)
-        self._after_epoch = (lambda: None) if lags else None
-        return lags
-
-    def _compare_calls(self) -> tuple[bool, bool]:
-        """Whether this rank's call, and whether any rank's, is not that of the ranks with the site's newest checkpoint."""
-        began, call = self._epochs.began, digest(self._epochs.call)
-        self._sites_checkpoint = max(self._site.exchange(began))
-        lags = call != self._one_call(call * (began == self._sites_checkpoint))
-        return lags, any(self._site.exchange(lags))
-
-    def _one_call(self, call: int) -> int:
-        """The digest that all the site's ranks give, but for those that give zero."""
-        calls = self._site.exchange(call) - {0}
-        if len(calls) > 1:
-            raise BraidError(f"the ranks of {self.site} begin at different epochs: {_ONE_CHECKPOINT}")
-        return calls.pop()
-
-    def _join_anew(self) -> None:
-        """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
-        self._warn("the job that it had joined is over, so it waits for every site to begin another")
-        time.sleep(_PAUSE)
-        job = self._job
-        job._join_anew()
-        _await_neighbours(job)
-        self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
-        self._offers[:] = _NO_OFFER
-
-    # Attempts.
-
-    def _ride(self, step: _pipeline.Attempt) -> None:
-        self._send_checks()
-        _compat.autograd.after_backward(lambda: self._replica.apply() if step.ended and step.error is None else None)
-
-    def _send_checks(self) -> None:
-        self._replica.send()
-        self._guard.send()
-        self._maxima = torch.tensor([self._token, *self._claim()], device="cpu")
-        self._sync.finish_with_backward(self._sync.all_reduce(self._maxima, "max"))
+    def _add(self, *collectives: Collective) -> None:
+        """A backward pass has these gradients ready."""
+        if self._sum is None:
+            if self._attempt is None or self._attempt.has_summed:
+                raise BraidError(ONCE)
+            if _compat.autograd.in_compiled_backward():
+                raise BraidError(_COMPILED_AUTOGRAD)
+            if not _compat.autograd.after_outermost_pass(self._end_pass):
+                raise BraidError("gradients must be reduced inside backward(), and not as a pipeline's schedule does")
+            self._undeclared.look()
+        self._send(*collectives)
 
     def _claim(self) -> list[int]:
-        return self._epochs.claim(self._iteration)
+        return [*self._undeclared.claim(), *super()._claim()]
+
+    def _counts(self, maxima: list[int]) -> bool:
+        length = self._undeclared.CLAIM_LENGTH
+        return self._undeclared.counts(maxima[:length]) and Epochs.counts(maxima[length:])
 
     def _judge(self, maxima: list[int]) -> Verdict:
-        return self._epochs.judge(self._iteration, maxima)
-
-    def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
-        """Learn how an attempt ended, which began after so many commits."""
-        job, error = self._job, self._settle(error)
-        if error is None and not self._behind and job.commits != commits + 1:
-            raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
-        attempt.committed, attempt.members = job.commits == commits + 1 and not self._behind, job.members
-        if not attempt.committed:
-            self._is_intact = job.behind and job.commits == commits
-            self._fail()
-            self._note_failure(error)
-            # The others may be in the closing steps of an epoch that its script is past, or has not left.
-            self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
-            return
-        token, *claims = self._maxima.tolist()
-        verdict = self._judge(claims)
+        length = self._undeclared.CLAIM_LENGTH
+        verdict, self._least_commits = super()._judge(maxima[length:]), self._job.commits
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
-            self._discard(attempt, verdict)
-            return
-        self._leave_if(self._replica.accept())
-        self._failing_since, self._aborts = None, 0
-        self._replica.apply()
-        self._compare()
-        self._guard.count()
-        self._iteration += 1
-        if token or verdict is Verdict.UNEVEN:  # a token shows that a site has returned
-            self._guard.wait = 0
-        if token == self._token:
-            self._token = 0
+            return verdict
+        if self._undeclared.is_on_trial:
+            self._leave_if_any(self._undeclared.judge(maxima[:length]), "another of its ranks lacks a change to its modules")
+        if not self._undeclared.counts(maxima[:length]):
+            return Verdict.VOID
+        self._undeclared.is_on_trial = False
+        return verdict
 
-    def _fail(self) -> None:
-        self._has_failed = True
-        self._leave_if(self._lasts(self._replica.put_back("block")))
-
-    def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
-        """Make a failed attempt of a step that has committed while some site's script was in another epoch."""
-        attempt.committed, attempt._commits = False, self._job.commits
-        attempt._ends_the_epoch, self._behind = verdict is Verdict.FOLLOW, verdict is Verdict.MISSED
-        self._fail()
-        if verdict is Verdict.ASTRAY:
-            self._leave_if(
-                f"it is in {spelt(self._epochs.call)} at iteration {self._iteration}, and that epoch or its state is not the members'. "
-                "Remove any checkpoint that it has just written. Every rank must make the same calls, and leave each loop at the same iteration"
-            )
-        self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch, or at another rate, than the members"))
-
-    def _compare(self) -> None:
-        """Naming a difference takes another step. If that fails, the states differ all the same."""
+    @_compat.dynamo.untraced_hook
+    @torch.no_grad()
+    def _end_pass(self, has_raised: bool) -> None:
+        """DDP and FSDP2 have ended the pass too, so an exception leaves neither half done."""
         try:
-            self._guard.check()
-        except (*_FAILURES, JobLostError) as error:
-            raise DivergedError("some tensor", self._members, []) from error
+            if not has_raised:
+                self._replica.end_pass()
+                self._send(*self._replica.collectives(), *self._guard.collectives())
+                self._sum_until_it_counts()
+        except BraidError as error:
+            self._explain(error)
+            raise
+        finally:
+            self._snapshot = None
+            self._end_sum()
+            if has_raised:  # or the others would wait for the rest of its gradients
+                self._job.close()
 
-    def _settle(self, error: BaseException | None) -> BaseException | None:
-        """Wait for the end of a step that raised the given error, if any, and return its last."""
-        job = self._job
-        try:
-            self._sync.settle()  # a site that is cut off waits here for the timeout, and then raises
-        except ExcludedError as late:
-            error = late
-        self._behind = job.behind or isinstance(error, ExcludedError)
-        silent = [error.site] if _cause_of(error) == "too few sites" else []  # it is still a member
-        for site in (*silent, *(set(self._members) - set(job.members))):
-            self._missing_since.setdefault(site, time.monotonic())
-        for site in job.members if error is None else []:
-            self._missing_since.pop(site, None)
-        self._members = job.members
-        self._returning_since = (self._returning_since or time.monotonic()) if job.returning else None
-        return error
+    def _sum_until_it_counts(self) -> None:
+        while (verdict := self._commit()) not in (Verdict.AGREED, Verdict.UNEVEN):
+            if verdict is Verdict.FOLLOW:
+                self._load(self._pack().whole(), [self.site], first=False)
+                self._after_epoch = None
+                raise self._drop("the members have left this loop", ends_the_epoch=True)
+            if verdict is Verdict.MISSED or (self._behind and not self._rejoins_its_iteration()):
+                self._void = Embargo(self._parts, self._refuse_to_save)
+                raise self._drop("it was left out, and the members have gone on")
+            if self._job.state_wanted:
+                self._share()
+            assert self._sum
+            self._sum.send(self._claims())
 
-    def _note_failure(self, error: BaseException | None) -> None:
-        """Say why a step failed, and raise once there is no sense in another."""
-        self._warn(error)
-        if self._failing_since is None:
-            self._failing_since, self._late = time.monotonic(), set()
-        if _cause_of(error) == "late" and error.site not in self._late:  # that took the whole timeout, and the site may now be left out
-            self._failing_since, self._late = time.monotonic(), self._late | {error.site}
-        self._aborts = self._aborts + 1 if _cause_of(error) in _LASTING else 0
-        if time.monotonic() - self._failing_since > self._job.timeout:
-            raise BraidError(f"iteration {self._iteration} has not committed in {self._job.timeout:g} s: {error}") from error
-        if self._aborts >= _MOST_ABORTS:
-            raise BraidError(f"iteration {self._iteration} has aborted {self._aborts} times: {error}") from error
+    def _rejoins_its_iteration(self) -> bool:
+        """Fetch the members' state, and keep it for the next iteration unless they are still in this one."""
+        for _ in range(MOST_REFUSALS):
+            part = None
+            while part is None:
+                part = self._fetch()
+            if not any(self._site.exchange(self._job.commits < self._least_commits)):  # as one that was kept for another site is
+                iteration, history = self._place_of(part)
+                if any(self._site.exchange(iteration != self._iteration or history.has_left(self._epochs.call))):
+                    self._fetched = part
+                return self._fetched is None
+        self.close()
+        raise BraidError(f"{self.site} has left the job: the members give it only states that are older than its own")
 
-    def _warn(self, what: object) -> None:
-        if self._site.rank == 0:
-            log.warning("%s, iteration %d: %s", self.site, self._iteration, what)
+    def _drop(self, why: str, ends_the_epoch: bool = False) -> ExcludedError:
+        assert self._attempt
+        self._attempt.is_decided, self._attempt.ends_the_epoch = True, ends_the_epoch
+        return ExcludedError(
+            f"iteration {self._attempt.iteration} does not count at {self.site}, since {why}. "
+            "Go on with the loop, which then has their state, or launch this site again"
+        )
+
+    def _refuse_to_save(self) -> None:
+        raise BraidError(
+            f"{self.site} was left out amid iteration {self._iteration}, and has no whole state until its next: "
+            "save a checkpoint only `if attempt.committed`"
+        )
 
     # The state.
 
-    def _get_level(self, iterations: float) -> None:
-        """Return once the site's ranks all hold the job's state after the same commit.
-
-        One that was kept for another site may be from an epoch that the script has ended, and must not end again. To give it back gets a newer one.
-        """
-        job, refusals = self._job, 0
-        while True:
-            if self._is_stale:
-                refusals, self._is_stale, self._behind = refusals + 1, False, True
-            if refusals == _MOST_REFUSALS:
-                self.close()
-                raise BraidError(
-                    f"the checkpoint of {self.site} is of iteration {self._called_at}, but the job began without it and is at "
-                    f"{self._iteration}: launch this site without the checkpoint, or all sites again"
-                )
-            # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
-            told = self._site.exchange(2 * (_BEHIND if self._behind else job.commits) + (self._epochs.history.broke_at == self._iteration))
-            standings = {number // 2 for number in told}
-            if len(standings) > 1 or _BEHIND in standings:
-                self._catch_up()
-                continue
-            if len(told) > 1:
-                self._leave_if(f"only some of its ranks have left their loop at iteration {self._iteration}: all must leave it together")
-            if job.state_wanted and job.commits:
-                self._share()
-            elif job.state_wanted:
-                # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
-                job.share_state(np.frombuffer(self._first.encode(), np.uint8), after=0)
-            if job.commits > 0:
-                return
-            self._start(iterations)
-
-    def _fetch_state(self) -> Bytes:
-        return self._job.catch_up()
-
-    def _catch_up(self) -> None:
-        job = self._job
-        if self._is_intact and job.state_wanted:  # as a reserve, in case the members lose theirs
-            self._share()
-        self._is_intact = False
-        part = self._fetch_state()
-        self._behind = len(self._site.exchange(job.commits)) > 1
-        if self._behind:
-            return
-        self._members = job.members
-        self._token = max(self._site.exchange(1 + secrets.randbits(62)))
-        if job.commits:
-            self._load(part, job.members, first=False)
-        else:
-            self._first = part.tobytes().decode()
-
-    def _start(self, iterations: float) -> None:
-        """Try to give every site the state of the one that is furthest on, which is the first unless they resume from checkpoints.
-
-        If it has been left out, the others wait for the first site, and for any that is or may be further on.
-        """
-        job, source, part = self._job, self._first, np.empty(0, np.uint8)
-        if not self._loaded:
-            checkpoints = self._site.exchange(self._epochs.began if self._has_checkpoint else _NO_CHECKPOINT)
-            self._iteration = max(0, *checkpoints)
-            self._epochs.start(self._iteration)
-            self._closed_at = self._iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._offers[job.site_ids[self.site]] = 2 * max(checkpoints) + (len(checkpoints) == 1)
-        try:
-            with job.step() as step:
-                step.broadcast(np.zeros(1), self._root(source))
-                source = self._choose_source(step)
-                if source == self.site:
-                    part = self._pack(passes_over=iterations <= self._closed_at).whole()
-                size = step.broadcast(np.array([part.size]), self._root(source)).wait()[0]
-                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), self._root(source)).wait()
-        except _FAILURES as error:
-            job.settle()
-            self._behind = job.behind
-            if isinstance(error, AbortedError) and int(error.announcement or 0) > self._iteration:
-                raise BraidError(
-                    f"{error.site} {_UNSHARED.format(error.announcement)}, so this site cannot get that state: copy the checkpoint "
-                    "here, or have the script go through its last epoch even if that is done"
-                ) from None
-            awaited = source not in (self.site, *job.members)
-            self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
-            time.sleep(_PAUSE)
-        if self._site.exchange(job.commits) == {1}:
-            if self._offers[job.site_ids[source]] % 2 == 0:
-                raise BraidError(f"only some ranks of {source} have the newest checkpoint: remove it, or give it to them all")
-            self._load(part, [source], first=True)
-            self._failing_since = None
-
-    def _choose_source(self, step: Step) -> str:
-        """The member with the best offer, or else a site to wait for. A member's offer replaces any that it made before a restart."""
-        job, ids = self._job, np.arange(MOST_SITES)
-        own = np.where(ids == job.site_ids[self.site], self._offers, _NO_OFFER)
-        listed = np.isin(ids, [job.site_ids[site] for site in job.sites])
-        present, earlier, listed = step.all_reduce(np.stack([own, self._offers, listed]), "max").wait()
-        offers = np.where(present == _NO_OFFER, earlier, present)
-        self._offers = np.maximum(offers, own)  # a site that replays the step has had no part in it
-        awaited = (offers > present.max()) | ((listed == 1) & (offers == _NO_OFFER))
-        chosen = (awaited if awaited.any() else present).argmax()
-        return next((site for site in job.sites if job.site_ids[site] == chosen), "a site that joined later")
-
-    def _root(self, site: str) -> int:
-        if site not in self._job.sites:
-            raise BraidError(f"the job is still to start, and needs the state of {site}: list that site in BRAID_SITES")
-        return self._job.sites.index(site)
-
-    def _share(self) -> None:
-        packed = self._pack()
-        self._job._share_pieces(packed.size, packed.pieces())
-
-    def _pack(self, passes_over: bool = False) -> Packed:
-        epochs = vars(self._epochs.history), passes_over
-        return self._state.pack((self._iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients(), self._replica.buffer_teams))
+    def _pack(self) -> Packed:
+        return self._snapshot.pack() if self._snapshot else super()._pack()
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
-        """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
-        epochs = self._epochs
-        self._loaded = False
-        try:
-            self._iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients, buffer_teams = self._state.load(part, source, first)
-            history, passes_over = of_epochs
-            epochs.history = History(**history)
-            self._replica.reset_gradients(with_gradients)
-            self._replica.buffer_teams = self._replica.count_buffer_teams() if first else buffer_teams
-            self._one_call(digest(epochs.call))
-        except BaseException:
-            self.close()
-            raise
-        self._loaded, self._is_stale = True, self._iteration < max(self._site.exchange(self._called_at))
-        epochs.since = 0 if self._site.exchange(epochs.began) == {self._iteration} and first else self._job.commits
-        self._unchanged = self._state.digests() if passes_over else None
-        if passes_over:
-            self._after_epoch = self._refuse_changes
-        else:  # the state was packed as its epoch began or later, so it holds all that the script does until then
-            self._after_epoch = functools.partial(self._load, part, source, first)
+        self._void.lift()
+        super()._load(part, source, first)
+        self._undeclared.is_on_trial = self._epochs.since != 0
 
-    def _is_unchanged(self) -> bool:
-        return self._unchanged is not None and self._state.digests() == self._unchanged
-
-    def _refuse_changes(self) -> None:
-        """Nothing tells whether a checkpoint was written before or after what the script does between two epochs."""
-        if any(self._site.exchange(not self._is_unchanged())):
-            self.close()
-            raise BraidError(
-                f"the run resumes at iteration {self._iteration}, but the script has changed the state after an epoch that "
-                "was done already: begin the loop at the epoch that elastic.iteration is in"
-            )
-
-    # The end.
-
-    def _take_closing_steps(self) -> bool:
-        """Return True once they are over, or False if the site has fallen behind."""
-        job, digests, began = self._job, self._state.digests(), time.monotonic()
-        straggles, error = _MOST_STRAGGLES * (self._epochs.history.broke_at == self._iteration), None
-        has_grace = bool(job._spec["grace_ms"])
-        if has_grace and self._returning_since is not None:  # sites may have been late in turn for longer than the timeout
-            self._returning_since = began
-        while True:
-            # After a mismatch, the next step is the first to show that a site has gone for the state.
-            expects = self._expects_a_site(began) or _cause_of(error) == "mismatch"
-            # A site that misses the grace has not been compared, so the step must lack none that was in the last.
-            more = torch.tensor([int(expects), len(self._members) * has_grace], device="cpu")
-            commits, error, wait = job.commits, None, self._guard.wait
-            self._guard.wait = 0
-            self._guard.measure(lambda: digests)
-            self._guard.wait = wait
-            try:
-                self._sync.begin()
-                self._sync.all_reduce(more, "max")
-                self._guard.send()
-                self._sync.commit()
-            except _FAILURES as failure:
-                error = failure
-            error = self._settle(error)
-            self._is_intact = job.behind and job.commits == commits
-            if self._site.exchange(_BEHIND if self._behind else job.commits) not in ({commits}, {commits + 1}):
-                return False
-            if job.commits > commits:
-                self._failing_since, self._aborts = None, 0
-                self._compare()
-                if not more[0] and more[1] <= len(job.members):
-                    self._closed_at = self._iteration
-                    return True
-            elif any(self._site.exchange(int(_cause_of(error) == "mismatch"))):  # the others were asked for more iterations
-                straggles -= 1
-                if straggles < 0:
-                    self._closed_at = self._cut_short_at = self._iteration
-                    return True
-            elif any(self._site.exchange(int(self._waits_in_vain(error, began)))):
-                self._warn(f"it ends with no last comparison: {error}")
-                self._closed_at, self._failing_since = self._iteration, None
-                return True
-            else:
-                self._note_failure(error)
-            if job.state_wanted:
-                self._share()
-            if self.site in job.members:  # and not while it replays
-                time.sleep(_PAUSE)
-
-    def _expects_a_site(self, began: float) -> bool:
-        """Whether closing steps that began then should go on. A site that is lost during them has the model, and does not prolong them."""
-        now, timeout = time.monotonic(), self._job.timeout
-        returning = self._returning_since is not None and now - self._returning_since < timeout
-        return returning or any(now - min(since, began) < min(_LINGER, timeout / 2) for since in self._missing_since.values())
-
-    def _waits_in_vain(self, error: BaseException | None, began: float) -> bool:
-        """Training that is over needs no number of sites, and must not end in an error for want of one."""
-        if self._failing_since is not None and time.monotonic() - self._failing_since > self._job.timeout / 2:
-            return True
-        return _cause_of(error) == "too few sites" and not self._expects_a_site(began)
-
-
-def _cause_of(error: BaseException | None) -> str:
-    return error.cause if isinstance(error, AbortedError) else ""
-
-
-class _OneLoop:
-    """Attempts that refuse a second loop. It may be another epoch, of which a site that returns would know nothing.
-
-    A `for` statement gets an iterator of its own. So ``on_leaving`` is called as it ends, even if the script holds this one.
-    """
-
-    def __init__(self, attempts: Generator[Attempt, None, None], on_leaving: Callable[[], None]) -> None:
-        self._attempts, self._on_leaving = attempts, on_leaving
-
-    def __iter__(self) -> _OneLoop:
-        if inspect.getgeneratorstate(self._attempts) == inspect.GEN_SUSPENDED:
-            raise BraidError(f"a second loop has begun over one attempts(): call it anew for each epoch. {NUMBER}")
-        own = _OneLoop(self._attempts, self._on_leaving)
-        weakref.finalize(own, self._on_leaving).atexit = False
-        return own
-
-    def close(self) -> None:
-        self._attempts.close()
-        self._on_leaving()
-
-    def __next__(self) -> Attempt:
-        return next(self._attempts)
-
-
-class Attempt:
-    """One try at an iteration. As a context manager it takes in the failure of the step inside it.
-
-    Attributes:
-        iteration: The number of the iteration, from 0. It may jump ahead, or back, when the site has fetched the state.
-        committed: Whether the gradients are the job's, and must be applied.
-        members: The sites whose gradients they are. It lacks this one while it replays what it missed.
-    """
-
-    def __init__(self, elastic: Elastic) -> None:
-        self.iteration = elastic._iteration
-        self.committed = self.ended = False
-        self.members: list[str] = []
-        self._elastic = elastic
-        self._commits = elastic._job.commits
-        self._ends_the_epoch = False
-
-    def __enter__(self) -> Attempt:
-        if self.ended:
-            raise BraidError(_ONCE)
-        self._elastic._epochs.has_tried = True
-        self._elastic._leave_if(self._elastic._replica.enter())
-        return self
-
-    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:
-        if error is not None and not isinstance(error, (AbortedError, ExcludedError, InDoubtError)):
-            self._elastic._explain(error)
-            return False
-        self._elastic._conclude(self, self._commits, error)
-        self.ended = True
-        return True
+    def _begin_epoch(self, call: Any) -> None:
+        self._snapshot = None  # of an iteration that the last loop was left in
+        super()._begin_epoch(call)

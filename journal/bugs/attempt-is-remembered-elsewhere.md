@@ -1,5 +1,7 @@
 # What is outside the state remembers a failed attempt
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found** while [an attribute](attribute-goes-back-without-its-schedule.md) and [a held object](held-object-stops-every-site.md) were fixed.
 
 **Showed.** With no error, a run with failures ends with another model than one with none:
@@ -16,4 +18,4 @@ By reading, the first also befalls a change after the `with` block, and outside 
 
 A value that is worked out from `attempt.iteration` in every attempt is safe. A stage in `Elastic`'s state is not: it [stops the site](torn-check-stops-right-programs.md), or [may be lost](buffer-reset-is-lost.md).
 
-**Test.** `test_nothing_outside_the_state_remembers_a_failed_attempt` in `test_elastic_traces.py` is expected to fail.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `own stage` and `held count`.

@@ -1,5 +1,7 @@
 # An attribute went back without the part of the state that had set it
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that puts weights back](failed-attempt-keeps-weights.md).
 
 **Showed.** A curriculum in `Elastic`'s state set a layer's slope when its stage changed. That attempt failed, the slope went back and the stage stayed, so the retry did not set it.
@@ -17,5 +19,4 @@ But it [skipped batches with no error](part-goes-back-without-its-loader.md), an
 
 **Cost.** A failure compares all attributes and buffers with their copies. A script may be stopped that both sets an attribute by chance and notes the iteration in a part of its state.
 
-**Test.** In `test_elastic_traces.py`: `test_a_site_stops_if_what_was_undone_is_believed_done`.
-[A stage in the script's own variable](attempt-is-remembered-elsewhere.md) is still open, and so is [a value that passes move too](buffer-reset-is-lost.md).
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `stage` and `rate`.

@@ -1,5 +1,7 @@
 # A stage's change to the model is lost unseen
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix for a curriculum](attribute-goes-back-without-its-schedule.md).
 
 **Showed.** At a new stage, a curriculum in the state resets BatchNorm's statistics, or a buffer that each pass anneals. That attempt fails, the buffer goes back and the stage stays. The model is wrong, with no error, as in 0.2.0.
@@ -10,4 +12,4 @@ So it is for an attribute whose stage is written into a tensor, though 0.2.0 kep
 **Still open.** To put the curriculum back too [was tried](part-goes-back-without-its-loader.md), for other buffers than BatchNorm's, and skipped batches.
 To stop whenever a buffer went back and a note stayed would end every run with BatchNorm whose loader keeps its batch for a retry. Reset in every attempt at the stage's first iteration.
 
-**Test.** `test_nor_does_one_here` in `test_elastic_bodies.py` is expected to fail for `statistics`, `restart` and `stage in a tensor`.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `statistics`, `stage of a buffer` and `stage in a tensor`.

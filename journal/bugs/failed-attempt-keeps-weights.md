@@ -1,5 +1,7 @@
 # A failed attempt's writes to trained parameters stayed
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Showed.** A BYOL model moves its teacher in `forward()`, and the teacher still requires gradients. While one of two sites was launched again,
 each failed attempt moved it once more. Both sites ended with the same wrong model, and no error.
 
@@ -24,7 +26,7 @@ Always putting back the other parts: a data loader cannot go back, and most atte
 **Cost.** Host memory for one copy of each rank's trained shards, pinned under CUDA, and that copy in each attempt. Each attempt also looks through the other parts' containers, and takes checksums of their tensors, but for optimizers'.
 A failure compares all weights with their copies. A script that perturbs weights only in some attempts, drawn anew for a retry, may be stopped.
 
-**Test.** `test_elastic_traces.py`: a run with drawn failures has the bits of one with none. Other tests there show each stop.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `decay`, `new memory` and `moment`.
 
 **Still open.** An optimizer's tensors are watched only by their versions, since checksums would read them all in every attempt. So a write to them through `.data` stays.
 So does a write to the weights before a step that was put off from the last iteration, since the two cannot be undone apart. `test_no_write_of_a_failed_attempt_is_made_twice` is expected to fail.

@@ -1,5 +1,7 @@
 # The rest of a failed body sees the attempt's traces, and its last change may be undone
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that undoes a whole body](undo-comes-before-the-scripts-own.md).
 
 **Showed.** With no error:
@@ -13,4 +15,4 @@
 **Still open.** The checkpoint. And the copy is still undone if the body also changes an attribute, as `eval()` does, or if the block had written weights. By reading, buffers that are loaded with it always go back.
 To put everything back as the block ends [undid attempts twice](undo-comes-before-the-scripts-own.md). Save only `if attempt.committed`, and load after the loop.
 
-**Test.** In `test_elastic_bodies.py`: `test_weights_that_are_loaded_before_a_break_stay`. `test_so_do_they_in_eval_mode` and `test_nor_does_one_here[checkpoint]` are expected to fail.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the form `checkpoint`, and `test_a_site_that_was_left_out_saves_nothing_until_it_has_the_members_state`.

@@ -1,5 +1,7 @@
 # A meter in the model stopped every site at the first failed attempt
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that puts weights back](failed-attempt-keeps-weights.md).
 
 **Showed.** The model held a meter of tensors, an object that keeps a layer's output, or a `random.Random`. Or the loop added a hook before the block, and removed it after.
@@ -14,4 +16,4 @@ A script that clamps its weights and fills a rate that is a tensor was stopped t
 
 **Cost.** [An object whose count does affect training](attempt-is-remembered-elsewhere.md) now runs ahead with no error, as in 0.2.0.
 
-**Test.** Every model of `test_nor_of_one_that_does_more_around_the_block` in `test_elastic_traces.py` holds such an object.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `held count` and `hook`.

@@ -1,5 +1,7 @@
 # A part of the state went back, and the loader that it drove did not
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix for a curriculum](attribute-goes-back-without-its-schedule.md).
 
 **Showed.** A trainer in the state held the model, and drew one batch for each iteration from a generator. The model kept an auxiliary loss in an attribute. Each failure skipped a batch, at every site and with no error.
@@ -14,4 +16,4 @@ A curriculum that doubled a loader's batch size did so again for each failure. 0
 **Still open.** If the attempt has also written weights, the trainer goes back with them, and the batch is skipped as before. A draw changes nothing that Braid can see in the loader.
 A stop for every part that holds a generator would end right runs that only clamp their weights.
 
-**Test.** In `test_elastic_bodies.py`: `test_one_failure_changes_nothing[draw]`. `test_nor_does_one_here[draw and write]` is expected to fail.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `draw and write` and `stage`.

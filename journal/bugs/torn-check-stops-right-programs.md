@@ -1,5 +1,7 @@
 # The check for a torn state stops right programs
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix for a curriculum](attribute-goes-back-without-its-schedule.md).
 
 **Showed.** The healthy site stopped: "a failed attempt changed an attribute or a buffer, which was undone, and another object, which was not". 0.2.0 trained on, to the right model.
@@ -14,4 +16,4 @@
 **Still open.** The other two. For the curriculum the stop replaces [a wrong model](attribute-goes-back-without-its-schedule.md), and to put it back with the attribute [skipped batches](part-goes-back-without-its-loader.md).
 The stop comes after the retry has committed. So a site that has returned meanwhile goes on with that one step's gradients, of which the stopped site's came from the old attribute.
 
-**Test.** In `test_elastic_bodies.py`: `test_one_failure_changes_nothing[mark]`. `test_nor_does_one_here` is expected to fail for `stage` and `validation`.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `stage` and `stage of a buffer`.

@@ -1,5 +1,7 @@
 # A failed attempt was undone twice
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that puts weights back](failed-attempt-keeps-weights.md).
 
 **Showed.** A script added noise to its weights before `with attempt`, and subtracted it after. Each failure left them at `w - e`, at every site and with no error. 0.2.0 was right.
@@ -21,4 +23,4 @@ A checkpoint that the rest of a failed body saves has [that attempt's weights an
 
 **Cost.** A failure compares the weights with their copies twice. Each attempt lists the persistent buffers.
 
-**Test.** In `test_elastic_traces.py`: `test_nor_of_one_that_does_more_around_the_block`, `test_a_loop_that_is_left_or_gives_up_leaves_no_trace` and `test_an_iterator_that_outlives_its_loop_undoes_nothing_later`.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `noise` and `hook`.

@@ -1,5 +1,7 @@
 # Sites kept their own buffers with `persistent=False`
 
+**Closed** by [one rule in place of the guessing](../run-once.md#what-is-not-declared). The rest of this file is of the design before that.
+
 **Showed.** With random Fourier features in such a buffer and a seed for each site, `Elastic` and DiLoCo averaged gradients of different functions, with no fault and no error. DDP broadcasts them.
 
 **Found by** an independent check of the clients.
@@ -16,9 +18,7 @@ To hand over the attributes too was rejected: they are where a site keeps what i
 
 **Cost.** The state is larger by those buffers at every rank. Members whose caches differ share different bytes, so a site that returns may wait for all to answer, and then fetch from one.
 
-**Test.** `test_sites_get_unsaved_buffers_at_the_start_and_on_a_return` and `test_diloco_starts_from_the_first_sites_unsaved_buffers`.
-For the rule: `test_a_module_takes_its_peers_buffers_only_if_their_attributes_are_equal`, `test_a_module_takes_all_of_its_peers_buffers_or_none`,
-`test_a_shared_buffer_stays_if_any_of_its_modules_keeps_it` and `test_a_tensor_that_cannot_travel_is_left_alone`.
+**Test.** `test_what_ddp_would_keep_equal_may_not_drift_apart` and `test_sites_get_unsaved_buffers_at_the_start_and_on_a_return`.
 
 **Still open.** What a site's own passes write to one stays that site's, as running statistics do. For those that are not handed over, see [unsaved-buffers-stay.md](unsaved-buffers-stay.md).
 To send them in each step the sites would first have to agree on their sizes, and every mask and table would cross the network in every iteration. That was not tried.

@@ -1,5 +1,7 @@
 # The hand-over cannot tell a cache from state in a buffer with `persistent=False`
 
+**Closed** by [one rule in place of the guessing](../run-once.md#what-is-not-declared). The rest of this file is of the design before that.
+
 **Showed.** A running average in such a buffer, `None` until the first pass, began anew at a site that returned: a wrong model, and no error.
 
 **Found by** an independent check of the clients. The other cases below follow from the rule, and are shown by tests alone.
@@ -17,4 +19,4 @@
   - The key is an alias of a buffer that the peer has since replaced, and the sites began with different values in it.
   - The key is a plain attribute of a module that writes unsaved buffers of its own, and does not contain the cache's. Or it is among over 4,096 items, amid a text of over 65,536 letters, or past a model's first 131,072 values.
 
-**Test.** `test_a_module_that_is_unlike_its_peer_gets_what_is_no_cache`, `test_a_cache_stays_with_a_key_that_another_module_holds`, `test_a_cache_stays_with_a_key_that_was_a_buffer_until_the_peer_replaced_it` and `test_a_cache_stays_with_a_key_that_no_model_holds` are expected to fail.
+**Test.** In `test_elastic_unsaved.py`: `test_what_may_be_a_cache_is_taken_only_with_an_equal_key`, `test_a_cache_that_either_site_has_written_stays` and `test_a_site_that_lacks_what_the_members_have_written_to_one_stops`.

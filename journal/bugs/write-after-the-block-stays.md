@@ -1,5 +1,7 @@
 # A write to weights after a failed block stays
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that puts weights back](failed-attempt-keeps-weights.md).
 
 **Showed.** A script decays its weights after the `with` block, outside `if attempt.committed`. Each failure decays them once more, at every site and with no error. 0.2.0 does the same.
@@ -12,4 +14,4 @@ But it [stopped right programs](write-after-the-block-stops-the-site.md), and [u
 
 **Still open.** Make such a write only `if attempt.committed`.
 
-**Test.** `test_nor_does_a_write_after_its_block_stay` in `test_elastic_traces.py` is expected to fail.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `late decay` and `late once`.

@@ -1,5 +1,7 @@
 # Evaluating or normalising after a failed block stopped the site
 
+**Closed** by [running the script once](../run-once.md), which undoes nothing. The rest of this file is of the design before that.
+
 **Found by** an independent check of [the fix that undoes a whole body](undo-comes-before-the-scripts-own.md).
 
 **Showed.** After the block, the body merged and unmerged a LoRA layer, switched Schedule-Free's mode and back, or normalised rows beside a loader that counts. At the first failure the healthy site stopped. 0.2.0 trained on.
@@ -14,4 +16,4 @@ That does not hold if the rest of the body leaves a further attribute or buffer 
 **Still open.** A body that leaves a frozen weight merged stops the site, though 0.2.0 trained on. By reading, the three forms above do too if the block also writes weights, or the body then changes a further attribute.
 To keep the attributes that changed only after the block would mend some of that, and was not tried.
 
-**Test.** In `test_elastic_bodies.py`: `test_one_failure_changes_nothing[frozen]` and `[merged]`. `test_nor_does_one_here[merged into frozen]` is expected to fail.
+**Test.** `test_aborts_change_no_bit_of_a_run` in `test_elastic_once.py`, in the forms `merged into frozen` and `late decay`.

@@ -195,11 +195,13 @@ def a_site_that_stays_cut_off_ends_its_loop():
                 backward(model)
 
 
-def an_attempt_must_be_entered():
-    model = DistributedDataParallel(new_model(), find_unused_parameters=True)
-    with pytest.raises(braid.BraidError, match="enter each attempt"):
-        for _ in new_elastic("enter", model).attempts(5):
-            backward(model)
+def an_iteration_has_one_sum():
+    for passes in (0, 2):
+        model = DistributedDataParallel(new_model(), find_unused_parameters=True)
+        with pytest.raises(braid.BraidError, match="each iteration must run one backward pass"):
+            for _ in new_elastic(f"passes-{passes}", model).iterations(5):
+                for _ in range(passes):
+                    backward(model)
 
 
 FIXED = [a_different_start_stops_all, one_rank_that_drifts_stops_all, what_pytorch_lets_differ_may, a_retry_after_accumulation_is_right_or_raises]
@@ -208,7 +210,7 @@ ELASTIC = [
     a_site_that_returns_different_stops_all,
     elastic_sites_that_cannot_agree_say_so,
     too_few_sites_end_the_loop_at_its_timeout,
-    an_attempt_must_be_entered,
+    an_iteration_has_one_sum,
     a_site_that_stays_cut_off_ends_its_loop,
 ]
 init_at_site(STORE, "braid" if CASES == "fixed" else "gloo")

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import contextlib
 import hashlib
 import os
 import sys
@@ -12,6 +13,7 @@ import like_cuda
 import torch
 import torch.distributed as dist
 from faults import new_iteration
+from faults import abort_at_call
 from launch import init_at_site, spoil_next_step
 from loops import Loop
 from torch.distributed.device_mesh import init_device_mesh
@@ -81,11 +83,10 @@ def train_elastic(loop, mesh, first_life=True):
         def spoil():
             if attempt.iteration in spoils:
                 spoils.clear()
-                spoil_next_step(elastic._sync)
-                elastic._sync._explicit = False  # Elastic's steps end with their backward pass
+                faults.enter_context(abort_at_call(1))
                 seen["aborts"] += 1
 
-        with attempt:
+        with contextlib.ExitStack() as faults, attempt:
             loop.gradients(model, optimizer, attempt.iteration, RANK, SITE, spoil)
         if attempt.committed:
             optimizer.step()

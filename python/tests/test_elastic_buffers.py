@@ -111,18 +111,13 @@ def failing_once(rank, wrap, in_a_parameter):
         attempts += 1
         with abort_at_call(1, rank.site == "north" and attempts == 2):
             trainer.take(attempt)
-    return attempts, int(layer.passes), int(layer.unsaved)
+    return trainer.elastic._sync.failures, int(layer.passes), int(layer.unsaved)
 
 
-@pytest.mark.parametrize("wrap", [ddp, fsdp])
-def test_a_failed_attempt_leaves_no_trace_in_attributes_or_unsaved_buffers(sites, wrap):
-    sites.launch(failing_once, wrap=wrap, in_a_parameter=False)
-    assert sites.result() == (4, 3, 3)
-
-
-def test_an_attempt_that_has_changed_a_frozen_parameter_is_not_repeated(sites):
-    sites.launch(failing_once, wrap=ddp, in_a_parameter=True)
-    assert failed(sites.ends(), "BraidError", "a frozen parameter")
+@pytest.mark.parametrize(("wrap", "in_a_parameter"), [(ddp, True), (fsdp, False)])
+def test_an_abort_leaves_no_trace_in_attributes_frozen_parameters_or_unsaved_buffers(sites, wrap, in_a_parameter):
+    sites.launch(failing_once, wrap=wrap, in_a_parameter=in_a_parameter)
+    assert sites.result() == (1, 3, 3)
 
 
 def after_a_forward_pass(rank):

@@ -115,7 +115,7 @@ def test_a_host_without_its_sites_checkpoint_passes_over_its_epochs(sites):
 
 
 def after_a_barrier(trainer, epoch):
-    braid.torch.elastic.elastic._PASSING_TIME = 1
+    braid.torch.elastic._member._PASSING_TIME = 1
     torch.distributed.barrier()
     return to_its_end(trainer, epoch)
 

@@ -34,14 +34,18 @@ def test_the_start_waits_for_a_first_site_that_is_lost(sites):
 
 
 def through_an_outage(rank):
-    trainer, failures = Trainer().join(3, QUICK), 0
+    def count_failure(error):
+        if trainer.elastic._sync.failures == 12:
+            rank.note("long enough")
+        note_failure(error)
+
+    trainer = Trainer().join(3, QUICK)
+    note_failure, trainer.elastic._note_failure = trainer.elastic._note_failure, count_failure
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2:
             rank.note(f"there-{rank.site}")
             rank.wait("cut")
-        failures += not trainer.take(attempt)
-        if failures == 12:
-            rank.note("long enough")
+        trainer.take(attempt)
     return trainer.weights()
 
 
@@ -60,8 +64,8 @@ def test_an_outage_that_leaves_too_few_sites_is_waited_out(sites):
     assert sites.result() == alone(4)
 
 
-def cut_near_the_end(rank, linger=braid.torch.elastic.elastic._LINGER):
-    braid.torch.elastic.elastic._LINGER = linger
+def cut_near_the_end(rank, linger=braid.torch.elastic._member._LINGER):
+    braid.torch.elastic._member._LINGER = linger
     trainer = Trainer().join(2, {"patience": 2})
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2:
@@ -89,7 +93,7 @@ def test_a_site_that_comes_back_too_late_is_told_that_the_run_has_ended(sites):
 
 
 def lost_in_the_second_epoch(rank):
-    braid.torch.elastic.elastic._LINGER = 0
+    braid.torch.elastic._member._LINGER = 0
     trainer = Trainer().join(2, {"patience": 2})
     trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
     trainer.train(8, lambda attempt: attempt.iteration == 5 and rank.stop_once(f"later-{rank.site}"))
@@ -105,7 +109,7 @@ def test_a_run_that_is_lost_in_a_later_epoch_is_not_called_finished(sites):
 
 
 def failing_between_epochs(rank):
-    braid.torch.elastic.elastic._LINGER = 0
+    braid.torch.elastic._member._LINGER = 0
     trainer = Trainer().join(2, {"patience": 2})
     try:
         trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
@@ -123,7 +127,7 @@ def test_a_run_that_closes_on_its_way_out_of_a_failure_is_not_called_finished(si
 
 
 def closing(rank, finishes):
-    braid.torch.elastic.elastic._LINGER = 0
+    braid.torch.elastic._member._LINGER = 0
     trainer = Trainer().join(2, {"patience": 2})
     trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
     if finishes:
@@ -163,7 +167,7 @@ def test_a_run_is_called_finished_only_if_its_script_ran_to_the_end(sites, endin
 
 
 def dying_at_the_end(rank):
-    braid.torch.elastic.elastic._LINGER = 0
+    braid.torch.elastic._member._LINGER = 0
     trainer = Trainer().join(3, QUICK)
     for attempt in trainer.elastic.attempts(2):
         if trainer.take(attempt) and attempt.iteration == 1 and rank.site == "north":
@@ -222,7 +226,7 @@ def test_a_site_that_hangs_is_left_out_at_the_timeout(sites, amid):
 
 
 def late_together(rank):
-    braid.torch.elastic.elastic._LINGER = 0
+    braid.torch.elastic._member._LINGER = 0
     trainer = Trainer().join(2)
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2:

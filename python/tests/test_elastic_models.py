@@ -42,13 +42,13 @@ def mixed(rank, trunk, head):
     for number, attempt in enumerate(trainer.elastic.attempts(4)):
         with abort_at_call(1, rank.site == "north" and number == 1):
             trainer.take(attempt)
-    return trainer.weights(), number
+    return trainer.weights(), number, trainer.elastic._sync.failures
 
 
 @pytest.mark.parametrize("trunk, head", [(fsdp, ddp), (ddp, fsdp)])
 def test_ddp_trains_beside_fsdp(sites, trunk, head):
     sites.launch(mixed, hosts=(0, 1), trunk=trunk, head=head)
-    assert sites.result() == (alone(4, ranks=6), 4)
+    assert sites.result() == (alone(4, ranks=6), 3, 1)
 
 
 def test_a_fraction_is_refused_as_a_sites_weight(tmp_path):

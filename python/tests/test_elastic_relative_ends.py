@@ -97,7 +97,7 @@ def test_no_checkpoint_has_the_iteration_of_an_epoch_that_is_passed_over(sites):
 
 def shorter_at_one_rank(rank, saved):
     said, trainer = logging.handlers.BufferingHandler(100), scheduled()
-    braid.torch.elastic.elastic.log.addHandler(said)
+    braid.torch.elastic._member.log.addHandler(said)
     trainer.elastic.iteration = 0 if torch.distributed.get_rank() else saved
     trainer.train(STEPS if torch.distributed.get_rank() else 2 * STEPS)
     return [record.getMessage() for record in said.buffer]

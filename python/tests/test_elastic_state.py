@@ -230,7 +230,7 @@ def raising_after_the_commit(rank):
 
 def test_a_commit_that_was_not_counted_ends_the_run(sites):
     sites.launch(raising_after_the_commit)
-    assert failed(sites.ends(), "BraidError", "enter each attempt once")
+    assert failed(sites.ends(), "BraidError", "its `with` block short")
 
 
 def with_a_layer_used_once(rank, wrap):

@@ -18,6 +18,7 @@ from braid.torch.elastic._state import _digests
 PAIRS = {
     "set": ({"a", "b", (1, 2)}, {"a", "b", (1, 3)}),
     "complex": (1j, 2j),
+    "bytes": (b"one", b"two"),
     "dtype": (torch.float16, torch.bfloat16),
     "key": ({"a": 1}, {"b": 1}),
     "NumPy scalar": (np.float32(1), np.float32(2)),
@@ -29,11 +30,6 @@ PAIRS = {
 def test_values_that_differ_have_other_digests(kind):
     one, other = ([number for _, number in _digests({"held": value})] for value in PAIRS[kind])
     assert one != other
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: bytes-and-sets-are-not-compared")
-def test_so_have_bytes_that_differ():
-    assert _digests({"held": b"one"}) != _digests({"held": b"two"})
 
 
 def test_the_order_of_a_set_or_of_an_arrays_memory_does_not_count():
@@ -58,7 +54,7 @@ def drifting(rank, kind):
     Trainer().join(3, held=held).train(2, lambda attempt: held.load_state_dict(PAIRS[kind][rank.site == "north"]))
 
 
-@pytest.mark.parametrize("kind", ["NumPy array", "set"])
+@pytest.mark.parametrize("kind", ["NumPy array", "bytes"])
 def test_sites_whose_values_differ_are_told(sites, kind):
     sites.launch(drifting, kind=kind)
     assert failed(sites.ends(), "DivergedError", "held at north")
@@ -103,10 +99,11 @@ class Pickled(Held):
         self.value = pickle.loads(value)
 
 
-def with_a_pickled_part(rank, start):
+def with_a_pickled_part(rank, start, ignored=("part",)):
     """A pickle names a tensor's memory by its address, and tells a string that is shared from one that is equal."""
     trainer, part = Trainer(), Pickled({"count": start, "seen": {}})
-    for attempt in trainer.join(3, part=part).elastic.attempts(5):
+    trainer.join(3, part=part).elastic.ignore(*ignored)
+    for attempt in trainer.elastic.attempts(5):
         if rank.site == "north" and attempt.iteration == 2:
             rank.stop_once("there")
         if trainer.take(attempt):
@@ -121,10 +118,9 @@ def test_a_site_returns_though_equal_states_pickle_differently(sites, start):
     assert sites.result()[0] == 5
 
 
-def test_a_pickled_tensor_is_not_compared_by_its_address():
-    tensors = torch.ones(2), torch.ones(2)
-    one, other = (_digests({"part": pickle.dumps(tensor)}) for tensor in tensors)
-    assert one == other
+def test_bytes_that_differ_say_how_to_allow_that(sites):
+    sites.launch(with_a_pickled_part, start=torch.tensor(0), ignored=())
+    assert failed(sites.ends(), "BraidError", "call ignore('part')")
 
 
 def test_the_placement_of_fsdp_under_tensor_parallelism_travels():

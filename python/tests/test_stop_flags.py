@@ -55,12 +55,11 @@ def elastic(rank, is_held):
     for number, attempt in enumerate(trainer.elastic.attempts(1)):
         if number == 0:
             signal.raise_signal(signal.SIGUSR1)
-        with abort_at_call(1, number == 0):
-            assert not (trainer.take(attempt) and number == 0)
+        with abort_at_call(1):
+            assert trainer.take(attempt) and trainer.elastic._sync.failures == 1
     return config.stop
 
 
-@pytest.mark.parametrize("is_held", HELD)
-def test_a_stop_flag_outlasts_a_failed_attempt(sites, is_held):
-    sites.launch(elastic, is_held=is_held)
+def test_a_stop_flag_outlasts_an_abort(sites):
+    sites.launch(elastic, is_held=True)
     check_stopped(sites.ends())

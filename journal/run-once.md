@@ -1,0 +1,60 @@
+# Run the script once
+
+**Decision.** A process runs each iteration at most once, and Braid undoes nothing. Only the sum is repeated. A site that has missed a commit resumes from the members' snapshot.
+
+## The problem
+
+A failed attempt ran the script's code again, so Braid had to guess what to put back. Three rounds of patches left 15 wrong answers in the client, and the last round added some:
+[a stage](bugs/buffer-reset-is-lost.md), [a loader](bugs/part-goes-back-without-its-loader.md), [a decay](bugs/write-after-the-block-stays.md), [a script's own variable](bugs/attempt-is-remembered-elsewhere.md).
+A prototype of 320 lines ran those four scripts on three sites for 120 iterations, with a kill and a cut. The greatest difference from one process, in float64:
+
+| Script | Undoing | Running once |
+| --- | --- | --- |
+| plain | 2e-16 | 2e-16 |
+| a decay after the block | 7e-3 | 3e-16 |
+| a buffer that each stage resets | 9e-3 | 2e-16 |
+| a stage in the script's own variable | 4e-2 | 2e-16 |
+| a part that draws from a loader | 9e-3 | 2e-16 |
+| an undeclared attribute that decays | 1e-2 | 1e-2 |
+
+No wrong run gave an error. The four need an abort at a healthy site: with `min_sites=2` the core sums again by itself, and both clients were right.
+
+## How it works
+
+- **The sum.** An elastic job gives results only with a commit, so an abort leaves the buckets and shards as they were, and no copy of them is kept. A step can also commit and not count, when a site that has returned is out of step.
+  So the claims travel first, and the rest is written only if they allow it.
+- **Where it ends.** Just before `backward()` returns, on the caller's thread. DDP and FSDP2 have ended their pass by then, so an exception needs no rewinding.
+- **The snapshot** is a pickle of the state's outline, and copies of this rank's share of the tensors in host memory that is used again.
+
+| Option | Result |
+| --- | --- |
+| Share the live state | Failed in the prototype. With too few sites the members wait inside `backward()`, after their forward pass, so the newcomer got a state of mid-iteration |
+| Apply missed steps without the script | `optimizer.step()` alone gave another state for all five scripts. The whole body is the update |
+| Load inside the optimizer's step | Reasoned: the rest of the body keeps its old iteration, and names a checkpoint by it |
+| Always drop the iteration of a site that was left out | Reasoned: the members may still be in it, and the site would run it twice |
+| Copy the optimizer's tensors only when it is about to step | Reasoned: it misses a write through `.data`, which is guessing again |
+| Hash the snapshot in every iteration, for the step's label | 0.35 s of another core for 300 MB in the prototype. The comparison that takes half a percent of the time was kept |
+| Several sums in an iteration, or one in several | The prototype had them. Each result must be kept until the next snapshot, since nothing tells which is the last. Not built: both are refused, as before |
+| Name a loop only by a growing number | It would delete 280 lines, and refuse scripts that `break` by counting batches, or resume with relative ends. The epochs' rules were kept |
+
+## What is not declared
+
+The prototype left three wrong answers as limits. Each is now right, or an error that names the line which settles it.
+
+- **Plain attributes.** To hand them over would tear a cache from its key. To compare them as the state is loaded would stop a script that works them out from the iteration.
+  So they are compared in the first sum after a jump, which the site may only replay. Every sum therefore carries 64 buckets of the attributes that have changed, 2 KB. A bucket in which the members differ is each site's own.
+  Two names in one bucket can hide each other, and with one member left an attribute that is each site's own stops the newcomer.
+- **Unsaved buffers.** The search for a cache's key through whole models is gone. Those that no pass has written are handed over, as DDP's constructor does, unless the models' attributes differed at the start, which is an error.
+  Those that DDP broadcasts are compared. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
+- **Bytes** are compared, unless `ignore()` names them.
+
+## Which test replaces which
+
+| Was | Is |
+| --- | --- |
+| `test_elastic_traces.py` and `test_elastic_bodies.py`: a launch for each form, of which many were expected to fail or to stop | `test_aborts_change_no_bit_of_a_run`: 17 forms in one launch, each bit for bit. The sharded case is `test_a_loop_with_no_block_is_given_each_iteration_once` |
+| Their tests of loops that are left, and of iterators that are dropped | Nothing happens at either now. `test_a_site_that_was_left_out_saves_nothing_until_it_has_the_members_state` |
+| The tests of `Keys`, and of modules that take all or none | `test_what_may_be_a_cache_is_taken_only_with_an_equal_key` and the two after it |
+| A count in an unsaved buffer reaches a site that returns | It must be persistent: `test_a_site_that_lacks_what_the_members_have_written_to_one_stops` |
+| `an_attempt_must_be_entered` | `an_iteration_has_one_sum` |
+| | `test_elastic_drawn_faults.py`: kills, cuts and aborts of scripts with side effects, against one process |

@@ -48,6 +48,19 @@ The prototype left three wrong answers as limits. Each is now right, or an error
   Those that DDP broadcasts are compared. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
 - **Bytes** are compared, unless `ignore()` names them.
 
+## DiLoCo
+
+It already repeated only its sum. Its check of a site that jumps counted the steps of schedulers, and how late they came, which [missed some](bugs/late-scheduler-passes-the-check.md).
+
+- **Inner rates are compared.** Each sync carries, for each of its iterations, a digest of the rates that the optimizers used. The sites that jumped longest ago are right wherever they agree. That also catches a rate that a script decays by hand.
+- **Rates alone were not enough.** A scheduler with a far milestone is behind and shows nothing, and by the milestone every site may have jumped. So the schedulers' epochs go in the same record.
+  That keeps [the refusal](bugs/returning-sites-have-no-count.md) of a site that nobody can confirm.
+- **To carry the schedulers' states** in place of stepping the given one was not built. The prototype showed that it needs the comparison anyway: without it, undeclared schedulers trained 228 iterations at wrong rates.
+  It would also decay twice in a script that levels a scheduler by hand, and a site would have to begin at a send and not at a round's start.
+- **Outer rates are carried,** with the buffers of a member that has trained furthest. They are taken at the send, since the step is sealed then.
+- **A loop that is left.** `with diloco:` would have broken every script, and a save inside that block after a `break` would still be wrong. So the question is asked when the model is saved:
+  is the frame that took the last iteration still within its `for` statement? That needs no code at the `break`, and sees through a `zip` that is kept.
+
 ## Which test replaces which
 
 | Was | Is |

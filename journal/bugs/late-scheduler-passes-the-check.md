@@ -1,6 +1,6 @@
 # A scheduler that is levelled too late may pass DiLoCo's check
 
-**Open.**
+**Closed** by [comparing the inner rates and carrying the outer](../run-once.md#diloco). The rest of this file is of the design before that.
 
 **Found by** an independent check of [that check](diloco-first-iteration-at-the-old-rate.md). 0.2.0 has it too.
 
@@ -14,4 +14,4 @@
 **Not fixed.** A sum of lags would refuse a late scheduler that has changed no rate beside one that has, since nothing says which of them did. Rounding a fraction up gives 1 at every site.
 A fix needs each scheduler's own exact lag in the sync, kept until it is judged. There was no time to try that.
 
-**Test.** `test_no_late_scheduler_passes_for_a_level_one` in `test_diloco_rates.py` is expected to fail. The third cause has no test.
+**Test.** `test_no_late_scheduler_passes_for_a_level_one` in `test_diloco_rates.py`.

@@ -1,8 +1,10 @@
 # A DiLoCo loop that is left without `finish()` only warns
 
+**Closed.** [Saving the model now raises](../run-once.md#diloco) once the loop has been left. The rest of this file is of the design before that.
+
 **Found by** an independent attempt to break [the fix of early exits](loop-that-is-closed-late.md), which made such a launch fail.
 
-**Open.** Each site keeps its own model, as in 0.2.0. It gets a warning as the iterator is freed, and an error line and a `RuntimeWarning` at its exit, but nothing fails. A script that saves the model takes it for the common one.
+Each site keeps its own model, as in 0.2.0. It gets a warning as the iterator is freed, and an error line and a `RuntimeWarning` at its exit, but nothing fails. A script that saves the model takes it for the common one.
 
 For a plain `break` or an exception this is a step back from 352f6118, which gave every site the model of the last sync. That dropped up to a round's training, and [overwrote what scripts had loaded or set](loop-that-is-closed-late.md), which was worse: here nothing is lost.
 [A loader that ends first](zip-drops-the-last-round.md) is likewise mended only for a script that calls `finish()`.
@@ -24,4 +26,4 @@ An exit handler is not told the status, so it wraps `sys.exit`. That misses `sys
 The last would overwrite a model that was saved, and 0.2.0's manual allows that script. The attempt also deletes every other key of that store, and skips the C library's earlier exit handlers. So it was left out.
 No simpler form was found: one that cannot see the status must either replace a real one or miss those scripts, and one that fails without the mark gets the script run again.
 
-**Test.** `test_without_it_sites_have_one_model_or_an_error` in `test_diloco_breaks.py`, which is expected to fail.
+**Test.** `test_without_it_no_site_saves_its_own_model_unawares` in `test_diloco_breaks.py`.

@@ -1,6 +1,6 @@
 # A DiLoCo run whose outer rate changes amid a round may not resume
 
-**Open.**
+**Closed** by [comparing the inner rates and carrying the outer](../run-once.md#diloco). The rest of this file is of the design before that.
 
 **Found by** an independent check of DiLoCo's rates. 0.2.0 has it too.
 
@@ -12,4 +12,4 @@ They also do if the rate changes while a site waits in `finish()`, or if a retur
 **So far.** The manual now says to set it from `iteration // inner_steps`, which is the same throughout a round, and such a run resumes. That is no fix.
 One would send the furthest member's rates with each sync. There was no time to try that.
 
-**Test.** `test_a_run_that_schedules_the_outer_rate_resumes` in `test_diloco_rates.py` passes with the manual's recipe, and is expected to fail with a finer one.
+**Test.** In `test_diloco_rates.py`: `test_a_run_that_schedules_the_outer_rate_resumes` and `test_a_site_that_waits_in_finish_steps_at_the_others_outer_rate`.

@@ -21,6 +21,7 @@ from .._models._spoilt import local
 from .._models.fsdp import teams_of
 from ._fixed import Fixed
 from ._frozen import LEAVE, STEP, Freezes
+from ._rates import OuterRates
 
 Tensor = torch.Tensor
 Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
@@ -73,7 +74,7 @@ class Common:
     Attributes:
         weights: By name, the copies of the trained parameters.
         buffers: The copies of the buffers.
-        outgoing: It has more such copies, for a step to write to.
+        outgoing: It has more such copies, and then the outer rates, for a step to write to.
         fragments: The names of the weights in each.
         iteration: The first that no round has covered.
         early_end: The last round's number and the furthest member's iteration, once all have left their loops and asked for it.
@@ -166,6 +167,7 @@ class Common:
             self._make_again, self._first_states = make, {}
         outer.step()  # which gives it a state: a distributed checkpoint loads only what is there already
         outer.zero_grad()
+        self.outgoing.register_buffer("rates", torch.tensor(OuterRates(outer).own(), dtype=torch.float64, device="cpu"))
         return outer
 
     def before_step(self, outer: torch.optim.Optimizer, names: Iterable[str]) -> None:
@@ -188,14 +190,15 @@ class Exchange:
     """
 
     @torch.no_grad()
-    def __init__(self, common: Common, work: Mapping[int, float]) -> None:
+    def __init__(self, common: Common, work: Mapping[int, float], rates: OuterRates) -> None:
         common.fixed.check()
         own, common.freezes.sent = common.own(), {}
         self._common, self._work = common, list(work.values())
         self._fragments = [common.fragments[number] for number in work]
         self._sent = {name: local(own[name]).clone() for names in self._fragments for name in names}
         self._lengths = [sum(self._sent[name].numel() for name in names) for names in self._fragments]
-        self._buffers = [own[name].clone() for name in common.buffers]
+        self._rates, self._buffers = rates, [own[name].clone() for name in common.buffers]
+        self._buffers.append(torch.tensor(rates.own(), dtype=torch.float64, device="cpu"))
         self._needs = [
             common.freezes.need_of(name) if done or common.iteration == 0 else LEAVE
             for names, done in zip(self._fragments, self._work)
@@ -241,12 +244,14 @@ class Exchange:
             move = moves.pop(name).view(self._sent[name].shape)
             if needs[name] != LEAVE:
                 local(common.weights[name]).sub_(move)
+        self._rates.synced = common.outgoing.get_buffer("rates").tolist()
         if moves:
             common.before_step(outer, moves)
             for name, move in moves.items():
                 common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
                 local(gradient).copy_(move.view(local(gradient).shape))
-            outer.step()
+            with self._rates.as_synced():
+                outer.step()
             outer.zero_grad()
         copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
         for name, sent in self._sent.items():

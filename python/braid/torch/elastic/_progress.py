@@ -9,12 +9,10 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
-import torch
 from torch.optim.lr_scheduler import LRScheduler
 
 from ...errors import BraidError
-from ._rates import rates_of
-from ._schedulers import Schedulers
+from ._rates import Used, rates_of
 
 
 class Progress:
@@ -26,16 +24,15 @@ class Progress:
         since: The first such iteration.
         has_stopped: The script wants no more.
         pace: The seconds that the last ``interval`` iterations took on average, or None before the first.
-        others: The schedulers that it was not given.
+        used: The rates of its iterations.
     """
 
-    def __init__(self, model: torch.nn.Module, schedule: LRScheduler | None, interval: int) -> None:
+    def __init__(self, used: Used, schedule: LRScheduler | None, interval: int) -> None:
         self.next = self.since = 0
         self.has_trained = self.has_stopped = False
         self.pace: float | None = None
-        self._model, self._schedule = model, schedule
+        self.used, self._schedule = used, schedule
         self._seconds: deque[float] = deque(maxlen=interval)
-        self.others = Schedulers(model, schedule)
         self._saved: dict[int, tuple[dict[str, Any], list[dict[str, Any]]]] = {}  # the schedule and its rates, by iteration
         if schedule is not None and getattr(schedule, "last_epoch", None) == 0:  # and not loaded from a checkpoint already
             self.save_schedule()
@@ -47,18 +44,17 @@ class Progress:
         if self._schedule is not None:
             self._saved[self.next] = copy.deepcopy(self._schedule.state_dict()), rates_of(self._schedule.optimizer)
 
-    def train_to(self, end: int, start: int) -> Iterator[int]:
-        """In the round that begins at ``start``."""
+    def train_to(self, end: int) -> Iterator[int]:
         while self.next < end and not self.has_stopped:
             iteration, began = self.next, time.monotonic()
             self.since = self.since if self.has_trained else iteration
             self.next, self.has_trained = iteration + 1, True
-            self.others.begin_iteration(iteration == start)
+            self.used.begin_iteration(iteration)
             yield iteration
             if not self.has_stopped:  # or else it may have been cut short
                 self._seconds.append(time.monotonic() - began)
                 self.pace = sum(self._seconds) / len(self._seconds)
-            self.others.note_iteration(iteration)
+            self.used.end_iteration(is_whole=not self.has_stopped)
 
     def count_between(self, start: int, end: int) -> int:
         """How many of those iterations its model has had."""
@@ -66,7 +62,7 @@ class Progress:
 
     def jump_to(self, iteration: int) -> None:
         if iteration != self.next:
-            self.others.note_jump()
+            self.used.note_jump(iteration)
         if self._schedule is not None:
             start = self.next if iteration >= self.next else self._rewind(self._schedule, iteration)
             with warnings.catch_warnings():

@@ -17,8 +17,8 @@ from .._layout import log
 from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._member import Attempt, Member
+from ._rates import Used
 from ._replica import Buffers
-from ._schedulers import CLAIM_LENGTH, Schedulers
 from ._state import Digests
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
@@ -47,9 +47,9 @@ class Rounds(Member):
     Each step says where the scripts have stopped. Once all have, it counts nowhere, and its round is taken again as the last.
     """
 
-    def __init__(self, min_sites: int, options: Mapping[str, Any], schedulers: Schedulers, **state: Any) -> None:
-        super().__init__(min_sites, options, {"schedulers": schedulers, **state})
-        self._schedulers, self._common = schedulers, state["common"]
+    def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, **state: Any) -> None:
+        super().__init__(min_sites, options, {"used": used, **state})
+        self._used, self._common = used, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
@@ -81,7 +81,7 @@ class Rounds(Member):
         return part
 
     def _share(self) -> None:
-        self._schedulers.look_again()  # since a site is about to be compared with this one
+        self._used.look_again()  # since a site is about to be compared with this one
         super()._share()
 
     def _get_ready(self, iterations: float) -> bool:
@@ -108,13 +108,13 @@ class Rounds(Member):
             raise
 
     def _claim(self) -> list[int]:
-        return [_GOES_ON if self.stopped_at is None else self.stopped_at, *self._schedulers.claim(), *super()._claim()]
+        return [_GOES_ON if self.stopped_at is None else self.stopped_at, *self._used.claim(), *super()._claim()]
 
     def _judge(self, maxima: list[int]) -> Verdict:
-        end, *maxima = maxima
-        counts, reason = self._schedulers.judge(maxima[:CLAIM_LENGTH])
+        (end, *maxima), length = maxima, len(self._used.claim())
+        counts, reason = self._used.judge(maxima[:length])
         self._leave_if(reason)
-        verdict = super()._judge(maxima[CLAIM_LENGTH:]) if counts else Verdict.VOID
+        verdict = super()._judge(maxima[length:]) if counts else Verdict.VOID
         self._all_have_stopped = verdict in (Verdict.AGREED, Verdict.UNEVEN) and end != _GOES_ON and not self._common.early_end
         if not self._all_have_stopped:
             return verdict

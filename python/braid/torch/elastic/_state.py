@@ -150,7 +150,7 @@ class State:
         for key, stateful in self._parts.items():
             if isinstance(stateful, torch.nn.Module):
                 _make_room(stateful, dicts[key])
-            _load_in_place(stateful, dicts[key])
+            load_in_place(stateful, dicts[key])
             if type(stateful).state_dict is torch.optim.Optimizer.state_dict:
                 _undo_casts(stateful.state, stateful.param_groups, dicts[key])
         self._unsaved.load(mine["unsaved"], {~number: tensor for number, tensor in shares[self._team.rank].items() if number < 0})
@@ -232,7 +232,7 @@ def _make_room(model: torch.nn.Module, saved: Any) -> None:
             setattr(module, attribute, saved[name].to(next(neighbours, saved[name]).device, copy=True))
 
 
-def _load_in_place(stateful: Any, saved: Any) -> None:
+def load_in_place(stateful: Any, saved: Any) -> None:
     """PyTorch gives an optimizer new groups and a new state, though the script may hold the old. One that loads in its own way may have passed the new ones on."""
     if getattr(type(stateful), "load_state_dict", None) is not torch.optim.Optimizer.load_state_dict:
         stateful.load_state_dict(saved)

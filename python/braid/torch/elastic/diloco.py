@@ -17,10 +17,12 @@ so nothing depends on seeing one. See journal/diloco.md.
 from __future__ import annotations
 
 import functools
+import inspect
 import multiprocessing.util
 import operator
 import warnings
 from collections.abc import Generator, Iterator, Mapping
+from contextlib import AbstractContextManager
 from typing import Any
 
 import torch
@@ -28,14 +30,16 @@ import torch
 from ...errors import BraidError, JobEndedError
 from .._layout import log
 from ._common import Common, Exchange, Outer, copy_all
+from ._left import OwnModel
 from ._progress import Progress
+from ._rates import OuterRates, Used
 from ._rounds import Rounds
 
 _NESTEROV: Outer = functools.partial(torch.optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _DELAY = 5  # iterations
 # A checkpoint's "unstepped" may end with these and their numbers. With keys for them, dcp.load() would refuse older checkpoints.
-_STEPS = "\n\nschedulers' steps: "
-_LAG = "\n\ntheir lag: "
+_COUNTS = "\n\nschedulers' steps: "  # which are no longer written, or read
+_USED = "\n\nused: "
 _SINCE = "\n\ntrained since: "
 _JUMPED = "\n\njumped"
 _FROZEN = "\n\nfrozen weights: "
@@ -95,11 +99,13 @@ class DiLoCo:
             raise ValueError(f"with keep=0, a delay of all {inner_steps} inner_steps would discard every iteration: shorten it")
         if (options or {}).get("error_feedback"):
             raise ValueError("error_feedback would add one fragment's rounding to the next one's weights: leave it out")
-        self._progress = Progress(model, schedule, interval)
         self._outer = common.make_outer(outer)
+        self._rates, self._own_model = OuterRates(self._outer), OwnModel(model)
+        self._used = Used(model, schedule, self._rates, self._delay + interval + 1)
+        self._progress = Progress(self._used, schedule, interval)
         common.take_model()
         options = {**(options or {}), "error_feedback": False}
-        self._rounds = Rounds(min_sites, options, self._progress.others, common=common, outer=self._outer)
+        self._rounds = Rounds(min_sites, options, self._used, common=common, outer=self._rates)
         self.site, self.rank = self._rounds.site, self._rounds.rank
         self._is_resumed = self._has_ended = False
         self._run: Iterator[int] | None = None  # it outlives the script's loops, for finish()
@@ -111,14 +117,19 @@ class DiLoCo:
         return self._rounds.members
 
     def ignore(self, *names: str) -> None:
-        """Let each site have its own buffers of these names, if they are not persistent. See Elastic.ignore()."""
+        """Let each site have its own buffers of these names, if they are not persistent, and with "lr" its own inner rates."""
+        self._used.is_ignored |= "lr" in names
         self._rounds.ignore(*names)
+
+    def own_model(self) -> AbstractContextManager[None]:
+        """In this block the model may be saved or copied, though the loop has been left and it is this site's own."""
+        return self._own_model.allowed()
 
     def iterations(self, count: int) -> Iterator[int]:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
-        If the loop is left early, the model stays this site's own until finish().
+        If the loop is left early, the model stays this site's own until finish(), and to save it raises.
         Raises as Elastic.attempts() does.
         """
         if self._run:
@@ -139,7 +150,8 @@ class DiLoCo:
         """
         self._progress.has_stopped = True
         self._rounds.stopped_at = self._progress.next if self._progress.next < self._count else None
-        next(self._run or iter(()), None)
+        with self.own_model():
+            next(self._run or iter(()), None)
         if not self._has_ended:
             raise BraidError("finish() cannot give the sites one model: iterations() has raised, or was never called")
 
@@ -147,13 +159,10 @@ class DiLoCo:
         """The common model, the outer optimizer and this site's own model. The iteration that was last yielded counts as done."""
         shared = self._common.checkpoint()
         common = {"common": shared, "outer": self._outer.state_dict(), "round": self._rounds.number}
-        if (steps := self._progress.others.for_checkpoint()) is not None:
-            shared["unstepped"] += f"{_STEPS}{steps}"
-            if (lag := self._progress.others.lag_for_checkpoint()) is not None:
-                shared["unstepped"] += f"{_LAG}{lag}"
+        shared["unstepped"] += _USED + self._used.save()
         if self._progress.since:
             shared["unstepped"] += f"{_SINCE}{self._progress.since}"
-        if self._progress.others.needs_proof():
+        if self._used.needs_proof():
             shared["unstepped"] += _JUMPED
         if letters := self._common.freezes.save():
             shared["unstepped"] += _FROZEN + letters
@@ -166,16 +175,15 @@ class DiLoCo:
         unstepped, _, letters = state["common"]["unstepped"].partition(_FROZEN)
         unstepped, jumped, _ = unstepped.partition(_JUMPED)
         unstepped, _, since = unstepped.partition(_SINCE)
-        unstepped, _, lag = unstepped.partition(_LAG)
-        unstepped, _, steps = unstepped.partition(_STEPS)
+        unstepped, _, used = unstepped.partition(_COUNTS)[0].partition(_USED)
         self._common.load_state_dict({**state["common"], "unstepped": unstepped})
         self._outer.load_state_dict(state["outer"])
+        self._rates.synced = self._rates.own()
         copy_all(self._common.own(), state["model"])
         self._common.freezes.load(letters)
         self._rounds.iteration, self._progress.next = state["round"], state["iteration"]
         self._progress.has_trained, self._progress.since = self._progress.next > self._common.iteration, int(since or 0)
-        count = int(steps) if steps and self._progress.has_trained else None
-        self._progress.others.resume(self._common.iteration, count, bool(jumped), int(lag) if lag and count is not None else None)
+        self._used.load(used, needs_proof=bool(jumped))
         self._is_resumed, self._common.was_replaced = True, False
 
     def close(self, *, keep_own: bool = False) -> None:
@@ -186,13 +194,19 @@ class DiLoCo:
         """
         if keep_own:
             self._cancel_exit()
+            self._own_model.lift()
         self._rounds.close()
 
     def _for_script(self, run: Iterator[int]) -> Iterator[int]:
         """Python may close it at any time after a loop is left, or never, so that changes nothing."""
         try:
-            for iteration in run:  # noqa: UP028 (yield from would close the run)
+            while True:
+                with self.own_model():
+                    iteration = next(run, None)
+                if iteration is None:
+                    return
                 self._common.freezes.loaded = None
+                self._own_model.note_asker(inspect.currentframe())
                 yield iteration
         except GeneratorExit:
             if not self._progress.has_stopped:
@@ -212,15 +226,17 @@ class DiLoCo:
         common, rounds, progress, count = self._common, self._rounds, self._progress, self._count
         if not rounds.ranks_agree_on(progress.next):  # their checkpoints make no one model
             common.was_replaced = True
-            progress.others.resume(0, None, False)
+            self._used.load("", needs_proof=False)
         rounds.disown_torn_checkpoint()
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
         # Unlike atexit's, this call is made in multiprocessing's forked processes too.
         self._cancel_exit = multiprocessing.util.Finalize(None, self._exit_amid_the_run, exitpriority=0).cancel
+        self._own_model.begin()
         try:
             yield from self._take_rounds(count)
         finally:
             self._cancel_exit()
+            self._own_model.lift()
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
         if rounds.passed_over and common.iteration != count and not common.early_end:
@@ -249,20 +265,22 @@ class DiLoCo:
             trains = rounds.take_seat() or progress.has_trained
             if not progress.has_trained:
                 exchange = None
-                progress.jump_to(min(common.iteration, end) if trains else progress.next)
+                if trains and progress.next != min(common.iteration, end):
+                    progress.jump_to(min(common.iteration, end))
+                    self._rates.take_synced()
             if trains:
-                yield from progress.train_to(send_at, common.iteration)
+                yield from progress.train_to(send_at)
             if exchange is None:
-                if progress.has_stopped and progress.next == progress.since + 1 and progress.others.needs_proof():
+                if progress.has_stopped and progress.next == progress.since + 1 and self._used.needs_proof():
                     self._take_common_model()  # it has left its first iteration, perhaps before its schedulers were level
                 sent = range(fragments) if number == last else [number % fragments]
-                exchange = Exchange(common, {fragment: self._work_on(fragment, number, send_at) for fragment in sent})
-                only_follows = progress.has_stopped and progress.next <= common.iteration
-                progress.others.note_send(progress.has_trained and not only_follows)
+                work = {fragment: self._work_on(fragment, number, send_at) for fragment in sent}
+                exchange = Exchange(common, work, self._rates)
+                self._used.note_send(common.iteration - self._delay)
             reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
-            rounds.send(exchange, max(0, send_at - reached), self._round_time())
+            rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time())
             if trains:
-                yield from progress.train_to(end, common.iteration)
+                yield from progress.train_to(end)
             rounds.await_commit(attempt)
             if attempt.committed:
                 just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []

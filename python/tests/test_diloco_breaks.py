@@ -1,4 +1,4 @@
-"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or they are warned. See sites.py."""
+"""However DiLoCo's loop is left, the model is not touched: finish() gives the sites one, or a save raises. See sites.py."""
 
 # ruff: noqa: F811 (the fixture is imported)
 
@@ -15,9 +15,9 @@ from conftest import SITES
 from exits import for_each
 from sites import ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
+from test_diloco_schedules import progress_of
 
 from braid import BraidError
-from braid.torch.elastic._progress import Progress
 
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
 
@@ -37,13 +37,12 @@ def note_warnings(rank):
     warnings.showwarning = show
 
 
-def leaving(rank, wrap, how, last=LAST, then="finish"):
+def leaving(rank, wrap, how, last=LAST):
     note_warnings(rank)
     learner = Learner(wrap(network())).join()
     last = last[rank.site] if isinstance(last, dict) else last
     for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
-    if then:
-        getattr(learner.diloco, then)()
+    learner.diloco.finish()
     return learner.weights()
 
 
@@ -58,20 +57,33 @@ def test_finish_takes_the_last_round_after_a_loader_that_ends_with_the_iteration
     assert sites.result() == alone(COUNT) and not warned(sites)
 
 
+def saving_without_it(rank, how, last, then):
+    note_warnings(rank)
+    learner = Learner(ddp(network())).join()
+
+    def learn(iteration):
+        learner.learn(iteration, [learner.diloco.rank])
+        if how != "next":
+            copy.deepcopy(learner.model.module).state_dict()  # which is allowed inside the loop
+
+    for_each(how, learner.diloco.iterations(COUNT), last, learn)
+    if then:
+        getattr(learner.diloco, then)()
+    for save in learner.model.state_dict, learner.model.module.state_dict, lambda: copy.deepcopy(learner.model.module):
+        with pytest.raises(BraidError, match=r"call diloco.finish\(\)"):
+            save()
+    with learner.diloco.own_model():
+        return learner.weights()
+
+
 @pytest.mark.parametrize(
-    "how, last, then", [("break", LAST, "close"), ("kept zip", LAST, ""), ("next", LAST, ""), ("loader first", COUNT - 1, "")]
+    "how, last, then",
+    [("break", LAST, "close"), *((how, LAST, "") for how in ("exception", "kept zip", "next")), ("loader first", COUNT - 1, "")],
 )
-def test_without_it_every_site_is_warned(sites, how, last, then):
-    sites.launch(leaving, wrap=ddp, how=how, last=last, then=then)
-    assert warned(sites) == 3
+def test_without_it_no_site_saves_its_own_model_unawares(sites, how, last, then):
+    sites.launch(saving_without_it, how=how, last=last, then=then)
+    assert all(isinstance(end, list) for end in sites.ends()) and warned(sites) == 3
     assert {rank.exitcode for site in SITES for rank in sites._launches[site][1]} == {0}, "a launcher would restart it"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
-@pytest.mark.parametrize("how, last", [("break", LAST), ("exception", LAST), ("kept zip", LAST), ("loader first", COUNT - 1)])
-def test_without_it_sites_have_one_model_or_an_error(sites, how, last):
-    sites.launch(leaving, wrap=ddp, how=how, last=last, then="")
-    assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
 
 
 def adding(rank, ends, delay):
@@ -190,7 +202,8 @@ def under_a_kept_zip(rank, wrap, then):
         for iteration in iterations:
             kept.clear()
             learner.learn(iteration, [learner.diloco.rank])
-    return learner.weights()
+    with learner.diloco.own_model():
+        return learner.weights()
 
 
 @pytest.mark.parametrize("wrap", [ddp, fsdp])
@@ -294,8 +307,8 @@ def test_a_wrapper_that_is_closed_does_not_end_the_iterations(sites):
 
 
 def test_an_iteration_that_was_left_sets_no_pace():
-    progress = Progress(network(), None, 4)
-    for _ in progress.train_to(4, 0):
+    progress = progress_of(network())
+    for _ in progress.train_to(4):
         progress.has_stopped = True
     assert progress.pace is None
 

@@ -7,12 +7,12 @@ import itertools
 
 import pytest
 import torch
-from conftest import PATIENT
+from conftest import PATIENT, SITES
 from sites import failed, sites  # noqa: F401
+from test_diloco_schedules import progress_of
 from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, ExponentialLR, LinearLR, MultiStepLR
 
 import braid.torch
-from braid.torch.elastic._progress import Progress
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
 
@@ -72,17 +72,17 @@ class WarmingUp(Site):
 def after_a_jump(to, *script, skips=False, new=Site):
     """Whether the sync counts, and whether the site that jumped had the member's rates."""
     both = new(*script), new(*script)
-    progresses = member, returning = [Progress(site.model, site.given, ROUND) for site in both]
-    for iteration in member.train_to(to, 0):
+    progresses = member, returning = [progress_of(site.model, site.given) for site in both]
+    for iteration in member.train_to(to):
         both[0].iterate(iteration)
     returning.jump_to(to)
     for site, progress in zip(both, progresses):
-        for iteration in progress.train_to(to + ROUND, to):
+        for iteration in progress.train_to(to + ROUND):
             site.iterate(iteration, skips and progress is returning and iteration == to)
-        progress.others.note_send(True)
-    maxima = list(map(max, member.others.claim(), returning.others.claim()))
-    counts, reason = returning.others.judge(maxima)
-    assert member.others.judge(maxima) == (counts, "") and counts != bool(reason)
+        progress.used.note_send(to)
+    maxima = list(map(max, member.used.claim(), returning.used.claim()))
+    counts, reason = returning.used.judge(maxima)
+    assert member.used.judge(maxima) == (counts, "") and counts != bool(reason)
     return counts, both[1].rates.items() <= both[0].rates.items()
 
 
@@ -127,11 +127,21 @@ class Fraction(Site):
             self.scheduler.step((iteration + 1) / self._epoch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: late-scheduler-passes-the-check")
-@pytest.mark.parametrize("new", [Two, Fraction])
+class ByHand(Site):
+    """Its scheduler is level, and it decays the rate itself."""
+
+    def __init__(self):
+        super().__init__("far milestone", "before", 1)
+
+    def _level(self, iteration, ahead):
+        self.optimizer.param_groups[0]["lr"] *= 0.9
+        super()._level(iteration, ahead)
+
+
+@pytest.mark.parametrize("new", [Two, Fraction, ByHand])
 def test_no_late_scheduler_passes_for_a_level_one(new):
     counts, is_right = after_a_jump(4, new=new)
-    assert counts == is_right
+    assert not counts and not is_right
 
 
 def resuming(rank, order):
@@ -159,7 +169,7 @@ def test_a_site_that_levels_its_scheduler_too_late_stops(sites, order):
     if order == "both":
         assert sites.result("north") == rate
     else:
-        assert failed(sites.ends("north"), "BraidError", "before they were level")
+        assert failed(sites.ends("north"), "BraidError", "trained at other rates than the members")
 
 
 class Lookahead(torch.optim.SGD):
@@ -228,13 +238,35 @@ def resuming_amid_a_round(rank, period):
     return model[0].item()
 
 
-FINER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: resume-loses-the-outer-rate")
-
-
-@pytest.mark.parametrize("period", [ROUND, pytest.param(1, marks=FINER)])
+@pytest.mark.parametrize("period", [ROUND, 1])
 def test_a_run_that_schedules_the_outer_rate_resumes(sites, period):
     sites.launch(resuming_amid_a_round, period=period)
     weight = sites.result()
     sites.job += "-next"
     sites.launch(resuming_amid_a_round, period=period)
     assert sites.ends() == [weight] * 3
+
+
+def with_an_outer_schedule(rank, ends=(12, 12, 12), stray=1):
+    model, made = torch.nn.ParameterList([torch.zeros(1, dtype=torch.float64)]), []
+
+    def make(weights):
+        made.append(torch.optim.SGD(weights, 1))
+        return made[-1]
+
+    diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=ROUND, delay=0, keep=0, outer=make, options=OPTIONS)
+    for iteration in itertools.islice(diloco.iterations(3 * ROUND), ends[SITES.index(rank.site)]):
+        made[-1].param_groups[0]["lr"] = 0.9**iteration * (stray if rank.site == "north" else 1)
+        model[0].data += 1
+    diloco.finish()
+    return model[0].item()
+
+
+def test_a_site_that_waits_in_finish_steps_at_the_others_outer_rate(sites):
+    sites.launch(with_an_outer_schedule, ends=(2, 12, 12))
+    assert sites.result() == pytest.approx(sum(ROUND * 0.9**iteration for iteration in (3, 7, 11)))
+
+
+def test_sites_that_set_different_outer_rates_all_stop(sites):
+    sites.launch(with_an_outer_schedule, stray=2)
+    assert failed(sites.ends(), "BraidError", "different outer rates")

@@ -12,6 +12,7 @@ from sites import ddp, failed, sites  # noqa: F401
 
 import braid.torch
 from braid.torch.elastic._progress import Progress
+from braid.torch.elastic._rates import OuterRates, Used
 
 ROUND, EPOCH, COUNT = 4, 10, 80
 STEPS = {  # how many a script gives its scheduler in an iteration, when that has taken so many
@@ -28,10 +29,14 @@ def scheduled():
     return model, torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
 
 
+def progress_of(model, schedule=None):
+    return Progress(Used(model, schedule, OuterRates(torch.optim.SGD([torch.zeros(1)], 1)), ROUND + 1), schedule, ROUND)
+
+
 def test_a_schedule_goes_back_though_its_optimizer_was_loaded_first():
     model, schedule = scheduled()
     schedule.optimizer.param_groups[0]["lr"] = 0.5**5
-    progress = Progress(model, schedule, 4)
+    progress = progress_of(model, schedule)
     progress.next = 5
     progress.jump_to(2)
     assert schedule.optimizer.param_groups[0]["lr"] == 0.25
@@ -77,11 +82,11 @@ def test_no_training_at_a_wrong_rate_counts(sites, steps_it, gives_another, is_r
 
 def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
     model, schedule = scheduled()
-    progress = Progress(model, None, 4)
+    progress = progress_of(model)
     progress.jump_to(24)
-    list(progress.train_to(28, 24))
-    progress.others.note_send(True)
-    counts, reason = progress.others.judge(progress.others.claim())
+    list(progress.train_to(28))
+    progress.used.note_send(24)
+    counts, reason = progress.used.judge(progress.used.claim())
     assert not counts and type(schedule).__name__ in reason
 
 
@@ -89,18 +94,18 @@ def test_a_site_that_has_jumped_stops_if_no_other_can_confirm_its_rate():
 def test_a_level_scheduler_is_not_refused_for_the_loss_of_the_members():
     """A member hands over its state after iteration 23, and the site that has it is alone in the next sync."""
     (model, decay), (new_model, new_decay) = scheduled(), scheduled()
-    member, returning = Progress(model, None, ROUND), Progress(new_model, None, ROUND)
+    member, returning = progress_of(model), progress_of(new_model)
 
     def train(progress, decay, start):
-        for iteration in progress.train_to(start + ROUND, start):
+        for iteration in progress.train_to(start + ROUND):
             while decay.last_epoch < iteration // EPOCH:
                 decay.step()
-        progress.others.note_send(True)
-        return progress.others.judge(progress.others.claim())
+        progress.used.note_send(start)
+        return progress.used.judge(progress.used.claim())
 
     for start in range(0, 24, ROUND):
         train(member, decay, start)
-    returning.others.load_state_dict(member.others.state_dict())
+    returning.used.load_state_dict(member.used.state_dict())
     returning.jump_to(24)
     assert train(returning, new_decay, 24) == (True, "")
 
@@ -184,17 +189,14 @@ def with_odd_checkpoints(rank, kind):
             decay.step()
         if (iteration, torch.distributed.get_rank()) == (2, 0) if kind == "torn" else iteration == 12 and rank.site != "north":
             states = [part.state_dict() for part in parts]
-            if kind == "of 0.2.0":
-                states[0]["common"]["unstepped"] = ""
+            if kind in ("of 0.2.0", "with counts"):
+                states[0]["common"]["unstepped"] = "\n\nschedulers' steps: 2\n\ntheir lag: 0" * (kind == "with counts")
             torch.save(states, path)
     diloco.finish()
     return True
 
 
-OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: old-checkpoint-has-no-count")
-
-
-@pytest.mark.parametrize("kind", ["torn", "none, and no data", pytest.param("of 0.2.0", marks=OLD)])
+@pytest.mark.parametrize("kind", ["torn", "none, and no data", "of 0.2.0", "with counts"])
 def test_a_level_scheduler_is_not_refused_for_its_checkpoint(sites, kind):
     for run in "first", "again":
         sites.note(run)

@@ -8,20 +8,25 @@ from sites import Trainer, alone, ddp, fsdp, network, sites  # noqa: F401
 
 
 def left_out(rank, wrap):
-    """East is so late for an attempt that it is left out. The others are killed before they begin the next."""
+    """East is so late for a sum that it is left out. The others are killed before they send it again."""
     trainer, number = Trainer(wrap(network(seed=rank.has("killed")))).join(2, {"patience": 30}), dist.get_rank()
     job, fetch = trainer.elastic._job, trainer.elastic._fetch_state
     trainer.elastic._fetch_state = lambda: rank.note(f"{rank.site} {number} catches up") or fetch()
+
+    def stop_without_east(error, note_failure=trainer.elastic._note_failure):
+        if rank.site != "east" and "east" not in job.members and not rank.has("killed"):
+            rank.note(f"{rank.site} has gone on")
+            rank.wait("never")
+        note_failure(error)
+
+    trainer.elastic._note_failure = stop_without_east
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2 and rank.has("killed"):
             rank.note("revived", trainer.weights())
         elif attempt.iteration == 2 and rank.site == "east":
             rank.wait("west has gone on")
-        elif attempt.iteration == 2 and "east" in job.members:
-            job.timeout = 5
         elif attempt.iteration == 2:
-            rank.note(f"{rank.site} has gone on")
-            rank.wait("never")
+            job.timeout = 5
         trainer.take(attempt)
     return trainer.weights()
 

@@ -513,7 +513,7 @@ def test_a_load_leaves_alone_what_the_script_gave_as_a_setting():
     optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], lr=base)
     saved = optimizer.state_dict()
     saved["param_groups"][0]["lr"] = base / 2
-    braid.torch.elastic._state._load_in_place(optimizer, saved)
+    braid.torch.elastic._state.load_in_place(optimizer, saved)
     assert (base, optimizer.param_groups[0]["lr"]) == (0.5, 0.25)
 
 

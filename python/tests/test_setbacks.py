@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from conftest import PATIENT, run_ranks, seats, together
 
-from braid.torch.elastic import elastic
+from braid.torch.elastic import _member
 
 CASES = {
     "buckets": [
@@ -69,10 +69,10 @@ def test_no_rank_goes_on_while_its_neighbour_joins_the_next_elastic_job(monkeypa
             joined.append(next_job.wait())
 
         assert rank == 0 or has_turned.wait(PATIENT)
-        elastic._await_neighbours(mock.Mock(_is_over=lambda timeout: not joined, _join_anew=join_anew))
+        _member._await_neighbours(mock.Mock(_is_over=lambda timeout: not joined, _join_anew=join_anew))
         if not joined:
             next_job.abort()
         return bool(joined)
 
-    monkeypatch.setattr(elastic, "dist", mock.Mock(barrier=barrier, all_gather_object=all_gather_object, get_world_size=lambda: 2))
+    monkeypatch.setattr(_member, "dist", mock.Mock(barrier=barrier, all_gather_object=all_gather_object, get_world_size=lambda: 2))
     assert together(await_neighbours, [0, 1]) == [True, True]

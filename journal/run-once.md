@@ -21,8 +21,10 @@ No wrong run gave an error. The four need an abort at a healthy site: with `min_
 
 ## How it works
 
-- **The sum.** An elastic job gives results only with a commit, so an abort leaves the buckets and shards as they were, and no copy of them is kept. A step can also commit and not count, when a site that has returned is out of step.
+- **The sum.** Results are written only after the commit, so an abort leaves the buckets and shards as they were, and no copy of them is kept. A step can also commit and not count, when a site that has returned is out of step.
   So the claims travel first, and the rest is written only if they allow it.
+- **A wrong guess.** The first version relied on the agent, which answers an elastic step's operations only with its outcome. But it answers those that were complete after an abort too, so the average was sent again in place of the gradient.
+  Drawn runs passed, since an average of equal averages differs only by rounding. The test that compares bits failed twice in five runs. `test_a_sum_that_was_complete_as_its_step_aborted_is_not_written` places it.
 - **Where it ends.** Just before `backward()` returns, on the caller's thread. DDP and FSDP2 have ended their pass by then, so an exception needs no rewinding.
 - **The snapshot** is a pickle of the state's outline, and copies of this rank's share of the tensors in host memory that is used again.
 
@@ -53,6 +55,7 @@ The prototype left three wrong answers as limits. Each is now right, or an error
 It already repeated only its sum. Its check of a site that jumps counted the steps of schedulers, and how late they came, which [missed some](bugs/late-scheduler-passes-the-check.md).
 
 - **Inner rates are compared.** Each sync carries, for each of its iterations, a digest of the rates that the optimizers used. The sites that jumped longest ago are right wherever they agree. That also catches a rate that a script decays by hand.
+- **It found a test's own mistake:** one site resumed without its scheduler, and trained at another rate than the rest.
 - **Rates alone were not enough.** A scheduler with a far milestone is behind and shows nothing, and by the milestone every site may have jumped. So the schedulers' epochs go in the same record.
   That keeps [the refusal](bugs/returning-sites-have-no-count.md) of a site that nobody can confirm.
 - **To carry the schedulers' states** in place of stepping the given one was not built. The prototype showed that it needs the comparison anyway: without it, undeclared schedulers trained 228 iterations at wrong rates.

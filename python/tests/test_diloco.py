@@ -220,13 +220,13 @@ def test_a_run_resumes_from_the_middle_of_a_round(sites):
 
 def extending(rank, count):
     learner, path = Learner(network(SITES.index(rank.site))).join(), rank.folder / "north.pt"
-    if rank.site == "north" and path.exists():
-        learner.diloco.load_state_dict(torch.load(path))
+    parts = learner.diloco, learner.optimizer, learner.schedule
+    for part, state in zip(parts, torch.load(path) if rank.site == "north" and path.exists() else []):
+        part.load_state_dict(state)
     trained = []
     weights = learner.train(count, trained.append)
-    state = learner.diloco.state_dict()
     if rank.site == "north":
-        torch.save(state, path)
+        torch.save([part.state_dict() for part in parts], path)
     return weights, trained
 
 

@@ -5,6 +5,7 @@
 import contextlib
 import copy
 import itertools
+import time
 import types
 
 import pytest
@@ -146,6 +147,28 @@ def bare(rank, wrap, kind=torch.nn.Sequential):
 def test_a_loop_with_no_block_is_given_each_iteration_once(sites, wrap, kind):
     sites.launch(bare, hosts=(0, 1), wrap=wrap, kind=kind)
     assert sites.result() == ([0, 1, 2, 3], 4, alone(4, ranks=6))
+
+
+def aborting_late(rank):
+    """Returns the gradient as the step has aborted, when its sum had been complete for a while."""
+    trainer, seen = Trainer(with_views(network())).join(3), []
+    elastic, end = trainer.elastic, trainer.elastic._sync._pipeline.end
+
+    def abort_once(attempt, abort):
+        time.sleep(0 if seen else 0.5)
+        end(attempt, abort if seen or rank.site != "north" else "placed")
+
+    elastic._note_failure = lambda error: seen.append(next(trainer.model.parameters()).grad.clone())
+    for iteration in elastic.iterations(1):
+        elastic._sync._pipeline.end = abort_once
+        loss_on(trainer.model, iteration, elastic.rank).backward()
+    loss_on(own := network(), 0, elastic.rank).backward()
+    return torch.equal(seen[0], own[0].weight.grad)
+
+
+def test_a_sum_that_was_complete_as_its_step_aborted_is_not_written(sites):
+    sites.launch(aborting_late)
+    assert sites.result()
 
 
 def cut_once(rank):

@@ -47,6 +47,7 @@ _END, _FAILED, _COUNT = -1, -2, -3
 BEGUN_AGAIN = "it has begun its iteration again"
 STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
 
+_UNFINISHED = "a step committed though this site did not finish it, so it must catch up"
 _MOST_COUNTS = 8  # in one step, or a script that keeps making calls would never see the first complete
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
 
@@ -78,6 +79,7 @@ class Attempt:
     error: Exception | None = None
     sending: bool = True  # the site's senders are still in line
     receiving: bool = True  # and its receivers
+    held: list[tuple[Operation, list[Launched], Any]] = field(default_factory=list)  # see Pipeline.writes_after_commit
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
     blanks: list[tuple[Sequence[torch.Tensor], float]] = field(default_factory=list)  # see Collective.blank
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
@@ -173,12 +175,13 @@ class Pipeline:
         awaited: Whether the caller is waiting, and so will queue nothing more.
         shared: How many attempts have committed in an earlier one's step, less the steps that were no attempt's.
         has_rounds: If False, every attempt after a failed one is skipped.
+        writes_after_commit: No result is written, or can be waited for, before its step has committed.
     """
 
     def __init__(self, job: Job, site: Site) -> None:
         self.changes = Changes()
         self.awaited, self.shared = False, 0
-        self.has_rounds = True
+        self.has_rounds, self.writes_after_commit = True, False
         self._job = job
         self._unopened: deque[Attempt] = deque()  # the caller appends, and the sender takes
         self._room = Room(job)
@@ -436,8 +439,11 @@ class Pipeline:
             raise
         finally:
             # The neighbours' receivers expect this rank's, whatever happened here.
-            attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
-            self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
+            if self.writes_after_commit:
+                attempt.held.append((operation, launched, outputs))
+            else:
+                attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
+                self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
 
     def _have_scattered(self, launch: Launch) -> list[Transfer] | None:
         launch.enter(Stage.AGREED)
@@ -581,7 +587,7 @@ class Pipeline:
                     attempt.step.abstain()
                 self._outcomes.commit(attempt.step, attempt.began, attempt.discordant, attempt.iteration)
                 if attempt.failing and self._job.elastic:
-                    raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
+                    raise ExcludedError(_UNFINISHED)
                 if attempt.failing:
                     raise BraidError("a step committed though this rank did not finish it")
             except JobLostError as lost:
@@ -589,17 +595,29 @@ class Pipeline:
             except Exception as error:
                 attempt.error = attempt.error or error
         self._see_gathered(attempt)
+        self._receive_held(attempt)
         self._finish(attempt)
+
+    def _receive_held(self, attempt: Attempt) -> None:
+        """After a failure this only tells the neighbours, whose step may have committed."""
+        if isinstance(attempt.error, InDoubtError):
+            return
+        held, attempt.held = attempt.held, []
+        for operation, launched, outputs in held:
+            self._guard(attempt, self._receive, operation, launched, None if attempt.error else outputs, None)
+        if held and attempt.failing and attempt.error is None:
+            attempt.error = ExcludedError(_UNFINISHED)
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:
         doubt = attempt.error
         try:
             committed = self._job.resolve(timeout)
             if committed and attempt.failing:
-                raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
+                raise ExcludedError(_UNFINISHED)
             attempt.error = None if committed else AbortedError("the step in doubt has aborted", doubt.step, doubt.site)
         except Exception as error:
             attempt.error = error
+        self._receive_held(attempt)
         self._finish(attempt)
 
     @torch.inference_mode()

@@ -30,7 +30,7 @@ _MOST = (1 << _BITS) - 1  # the seniority of a site whose schedulers nobody has 
 _NONE = -(1 << 62)  # in a claim, for what is left to other sites
 _CURE = (
     "Give DiLoCo a scheduler that steps in each iteration as schedule=, work out any other rate from the iteration before the "
-    "optimizer's step, or call diloco.ignore('lr') if each site may have its own, and launch this site again"
+    "optimizer's step, and load both with every checkpoint; or call diloco.ignore('lr') if each site may have its own"
 )
 _watching: weakref.WeakSet[Used] = weakref.WeakSet()
 

@@ -1,6 +1,6 @@
 """An iteration's sum, which can be taken again without the script.
 
-An elastic job gives results only with a commit, so an abort leaves every input as it was. A commit need not count either, as when
+Results are written only after a commit, so an abort leaves every input as it was. A commit need not count either, as when
 a site that has returned was in another epoch. So the sites' claims travel first, and the rest is written only if they allow it.
 """
 
@@ -25,7 +25,7 @@ class Unwatched(Sync):
 
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
-        self.follows_backward = False
+        self.follows_backward, self._pipeline.writes_after_commit = False, True
 
     def finish_with_backward(self, work: Work) -> None:
         pass

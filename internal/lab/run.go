@@ -98,6 +98,9 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 		r.report.StartupS = time.Since(began).Seconds()
 		r.display.ready(r.report)
 		err = r.steps(ctx)
+		if options.Why && ctx.Err() == nil {
+			err = errors.Join(err, r.explain(ctx))
+		}
 	}
 	if stopPage != nil {
 		stopPage()
@@ -240,6 +243,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step := record.judge()
 	step.Step, step.StartS = n, record.start.Sub(r.zero).Seconds()
 	step.FloorS = Seconds(floor.Seconds(record.scenario, r.report.Floor, step.StartS))
+	step.LeastS, step.Binding = r.least(record.scenario.Sites, step.StartS)
 	step.WANBytes, step.OverflowBytes, step.CPUSeconds = spent.carried, spent.overflow, spent.cpuSeconds
 	step.BusiestCPUSeconds = after.busiest(before, time.Second)
 	if silence := before.at.Sub(quiet.at); silence >= time.Second {

@@ -61,7 +61,7 @@ func (j *Job) owe(now time.Time, hosts []mesh.Host, word []byte, far bool) {
 		if e.knows(h) {
 			d := &debt{job: j, far: far}
 			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d,
-				Head: m.AppendHead(nil, e.transport.Protocol(h)), Body: m.Body}
+				Head: m.AppendHead(nil), Body: m.Body}
 			e.debts = append(e.debts, d)
 			e.transport.Send(now, &d.message)
 		}

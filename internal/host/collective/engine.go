@@ -25,6 +25,7 @@ import (
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/trace"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -39,6 +40,9 @@ const maxClosed = 16
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
+	// Trace, if set, keeps the steps.
+	Trace *trace.Recorder
+
 	*reduce.Host
 
 	transport    *transport.Transport
@@ -183,7 +187,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 
 // disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
 func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
-	answer := elastic.Disown(msg, c.transport.Protocol(to))
+	answer := elastic.Disown(msg)
 	if answer != nil {
 		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 	}

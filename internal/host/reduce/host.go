@@ -26,14 +26,12 @@ import (
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Sender carries messages to other hosts, and says how its links are doing. It is a *transport.Transport.
 type Sender interface {
 	Self() mesh.Host
 	Hosts() []int
-	Protocol(mesh.Host) wire.Protocol
 	Send(time.Time, *transport.Message)
 	Cancel(*transport.Message)
 	TickBy(time.Time)

@@ -1,8 +1,6 @@
 package committest
 
 import (
-	"slices"
-
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -12,11 +10,8 @@ import (
 // Limits are where a counter would wrap in a narrower type or encoding, and where step numbers skip to.
 var Limits = []uint64{1 << 16, commit.Era, 1 << 31, 1 << 32, 1 << 53, commit.MaxCounter - 1<<20}
 
-// SecretOf stands for the one that a process draws. One of protocol 2 has none.
-func SecretOf(h mesh.Host, life uint64, older []mesh.Host) commit.Secret {
-	if slices.Contains(older, h) {
-		return commit.Secret{}
-	}
+// SecretOf stands for the one that a process draws.
+func SecretOf(h mesh.Host, life uint64) commit.Secret {
 	return commit.Secret(wire.AppendU64s(nil, uint64(h.Site)<<16|uint64(h.ID), life))
 }
 
@@ -29,7 +24,5 @@ func ForgedWills(heir uint64, l commit.Ledger) []mesh.Will {
 func SampleView(v panel.View) (commit.ViewNews, *panel.View) {
 	voters := []panel.Voter{{Site: 1, Relay: 2, Copy: 3, Life: 4}}
 	v.Number, v.Panels = 2, []panel.Panel{{Move: 1, Voters: voters}, {Move: 3, Voters: voters}}
-	return commit.ViewNews{Run: panel.RunID{1}, Stamp: v.Stamp(), Sealed: true, Sealing: true, Fenced: false, Required: 3, Voters: voters, Secret: commit.Secret{}, Revision: 0}, &v
+	return commit.ViewNews{Run: panel.RunID{1}, Stamp: v.Stamp(), Sealed: true, Sealing: true, Required: 3, Voters: voters, Secret: commit.Secret{4}, Revision: 5}, &v
 }
-
-func Newest(mesh.Host) wire.Protocol { return wire.Newest }

@@ -48,8 +48,8 @@ func TestAJobOutlivesTheOnlyRelayThoughItsDiskIsSlowToOpen(t *testing.T) {
 	})
 }
 
-// While it has a sibling, that must vouch for it.
-func TestAJobOutlivesTheRestartOfARelayThatThenBecomesTheOnlyOne(t *testing.T) {
+// It could show that it has kept its disk, but that rests on more than a sibling's word does.
+func TestARestartedRelayThatHasASiblingDoesNotSpeakForItself(t *testing.T) {
 	t.Parallel()
 	eachKind(t, 1, func(s *stage, minSites int) {
 		s.setRelays(2)
@@ -57,8 +57,6 @@ func TestAJobOutlivesTheRestartOfARelayThatThenBecomesTheOnlyOne(t *testing.T) {
 		s.stopRelays(0, 1)
 		s.stopRelays(0, 0)()
 		s.waits(p, "the job: relay 1 of a")
-		p.list([]uint8{0})
-		s.keepCommitting(p)
 	})
 }
 

@@ -33,13 +33,14 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 ## What agreement assumes
 
-[The promises](../docs/promises.md#what-agreement-assumes) have three assumptions. In each, two runs look the same to those who must act, and one of them has a single fault, which must not stop a job.
+[The promises](../docs/promises.md#what-agreement-assumes) have four assumptions. In each, two runs look the same to those who must act, and one of them has a single fault, which must not stop a job.
 
 - **Two bad disks.** Of three voters, X and Y accept a successor. Then X is put back to an older copy, Y is wiped, and an old process asks all three. It sees what it would had nothing been accepted, X only restarted, and Y lost its disk.
   An old disk cannot tell that it is one. To doubt two restarted voters in place of one would only move the limit to three, and no job would change its hosts after a rolling restart.
   Two empty disks cannot fork a run, but can bring an ended one back. In run 1 both relays of a fixed job on two sites are wiped, and it goes on. In run 2 founders fenced it there first.
 - **A lifeline that something else has closed.** A relay that saw a process's lifeline end is believed. If something between them closed it, and at every site that process's run hears only relays that the founders could not, it goes on.
 - **A site that is put back whole,** with every cluster file and disk, to before the other sites were added. It sees what a new cluster of one site would, and that must be able to launch.
+- **A cluster's only relay that goes to another machine and comes back** to the file that it left. See below.
 
 A relay that is taken out of the cluster file is taken to have stopped. In run 1 it is dead, and a launch must be able to go on. In run 2 it runs beside the old processes, cut off with them, and they have the old file.
 
@@ -109,6 +110,9 @@ These are of streams.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
 - **A forwarded connection that was closed with full buffers is reset if its stall outlasts any allowance of memory.** Its end waits behind its data, so from another machine it looks like an open connection whose program is blocked.
   To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. Ours allows 1 GiB and 4,096 connections. The far program gets a reset, as on a direct connection.
+- **A cluster's only relay loses its jobs when its machine reboots.** In run 1 it comes back with its disk. In run 2 the hosts hear nothing while it starts, a later launch commits, and it comes back with a copy of that disk. Nothing that is left differs. No independent reader has checked this or the next.
+- **A replaced run goes on if that relay served its successor on another machine, and comes back to the first** with the file that it left, before that reboots. The old processes must have heard nothing throughout. They and the first machine then see only a restart, which must not lose the job.
+  Version 0.2 was safe here, since it lost the jobs at every restart. [The options](only-relay.md).
 
 ## Not a broken promise
 

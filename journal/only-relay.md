@@ -41,7 +41,7 @@ A life that finds its mark takes the last life's number plus two, and any other 
 
 `naming/model/anchor.pml` lets the relay start with any disk that it ever had, be killed between any two steps, fail its writes and reboot. The rule holds for three lives (191,749 states) and for four (1,009,847), with up to four writes.
 
-Only a job that would otherwise be lost uses it. Larger clusters keep the rules of [lone-disk.md](lone-disk.md), and so do not rest on the assumption below.
+Only a job that would otherwise be lost uses it, and only a cluster's only relay writes the file. Larger clusters keep the rules of [lone-disk.md](lone-disk.md), and so do not rest on the assumption below.
 
 ## What stays
 
@@ -50,6 +50,9 @@ Only a job that would otherwise be lost uses it. Larger clusters keep the rules 
 | The machine reboots, or the relay gets a new container or machine | The jobs are lost, and are told at once | Nothing is left that does not go back with the disk, so this is A and B again |
 | The disk is old or empty | Likewise | The anchor shows that something is missing, and not what. Not built: an anchor that holds the records themselves, which would make some of these safe |
 | The relay runs on another machine, a job is launched again there, and the relay comes back to the first, which has not rebooted and has the file as it was. The old processes heard nothing throughout | **Not safe:** they go on (`ELSEWHERE`, 2,434 states). The successor is told that it is lost, so the two never commit in one life | The first machine has seen exactly A. Another `/dev/shm` on one machine counts as another machine. This is a new assumption, and the promises list it |
+
+Two ways to narrow the last case were weighed, and not built. The file's inode number and times in the anchor would catch a restored backup, but not a file that was left behind.
+The cluster file's revision would catch a move to another address, if the first machine is given the new file. But it would lose the jobs whenever that file changes while the relay is stopped.
 
 ## What building it changed
 

@@ -4,5 +4,5 @@
 - **How it showed:** The relay was stopped cleanly and started with its disk. Every host got `ErrJobLost`.
 - **Cause:** A job on one site believed a restarted relay only if another vouched for it.
 - **Fix:** [The machine's memory vouches for the disk.](../only-relay.md)
-- **Cost and limits:** One small write to `/dev/shm` for each write to the disk. A reboot, a new container or a bad disk still loses the jobs.
+- **Cost and limits:** One small write to `/dev/shm` for each write to that relay's disk. A reboot, a new container or a bad disk still loses the jobs.
 - **Test:** `only_relay_test.go`, `TestOnlyRelaySeeds` and `TestOnlyRelayLaunchSeeds`.

@@ -14,12 +14,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/runstore"
 )
 
 // Options says what to run. Only Scenario is required.
@@ -183,6 +185,7 @@ func (c *Cluster) Close() error {
 		}
 		stopping.Wait()
 	}
+	c.removeAnchor()
 	if c.network != c.options.Shared {
 		err = errors.Join(err, c.network.Close())
 	}
@@ -190,4 +193,15 @@ func (c *Cluster) Close() error {
 		err = errors.Join(err, c.home.release())
 	}
 	return err
+}
+
+// removeAnchor deletes what a cluster's only relay keeps outside its folder.
+func (c *Cluster) removeAnchor() {
+	relays := slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return n.Role != pki.Relay })
+	if len(relays) != 1 {
+		return
+	}
+	if node, err := config.LoadNode(relays[0].File); err == nil {
+		_ = os.Remove(runstore.AnchorPath(node.Credentials.UniqueName())) // it may never have started
+	}
 }

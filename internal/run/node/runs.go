@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/diagnosis"
@@ -19,7 +20,8 @@ import (
 // runs is what a relay keeps for jobs.
 type runs struct {
 	path    string
-	store   *runstore.Store // only keepRuns uses it
+	store   *runstore.Store  // only keepRuns uses it
+	anchor  *runstore.Anchor // likewise
 	waiting drive.Signal
 
 	// Guarded by the relay's driver:
@@ -37,12 +39,11 @@ func (r *Relay) newRuns() runs {
 	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	notary := pki.Hosts{Credentials: r.node.Credentials, SiteName: func(s mesh.Site) string { return r.cluster.Load().SiteName(s) }}
-	acceptor := panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random)
-	acceptor.Anchor = &runstore.Anchor{Path: runstore.AnchorPath(r.node.Credentials.UniqueName()), OnFault: func(err error) {
-		if all := r.cluster.Load(); len(all.Sites) == 1 && len(all.Sites[0].Relays) == 1 {
-			r.log.Warn("a restart of the cluster's only relay will lose its jobs; let it write /dev/shm, or add a second", "error", err)
-		}
+	s.anchor = &runstore.Anchor{Path: runstore.AnchorPath(r.node.Credentials.UniqueName()), OnFault: func(err error) {
+		r.log.Warn("a restart of the cluster's only relay will lose its jobs; let it write /dev/shm, or add a second", "error", err)
 	}}
+	acceptor := panel.NewAcceptor(r.site, uint8(r.node.ID), s.store, random)
+	acceptor.Anchor = s.anchor
 	s.desk = panel.NewDesk(acceptor, notary, s.waiting.Raise)
 	return s
 }
@@ -78,6 +79,7 @@ func (r *Relay) keepRuns(ctx context.Context) {
 			setAside, foreseen := s.store.Inspect()
 			r.driver.Do(func(time.Time) { s.setAside, s.foreseen = setAside, foreseen })
 		}
+		s.anchor.Want(len(slices.Concat(r.cluster.Load().RelaysOfSites()...)) == 1)
 		batch := s.desk.Take(r.driver.Lock())
 		r.driver.Unlock()
 		if batch != nil {

@@ -15,13 +15,14 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Anchor is a panel.Anchor in the machine's memory, which no backup or snapshot of a disk brings back.
+// Anchor is a panel.Anchor in the machine's memory, which no backup or snapshot of a disk brings back. It is not safe for concurrent use.
 type Anchor struct {
 	Path string
 	// OnFault, if set, is told when it first cannot be saved.
 	OnFault func(error)
 
-	failing bool
+	wanted, failing bool
+	life, mark      uint64
 }
 
 // AnchorPath returns the path for a relay, given bytes that no other relay of any cluster has. It does not depend on
@@ -47,8 +48,22 @@ func (a *Anchor) Load() (life, mark uint64) {
 	return binary.BigEndian.Uint64(both[:]), binary.BigEndian.Uint64(both[8:])
 }
 
+// Want says whether any job could rest on the anchor. While none can, which is so at first, it has no file.
+func (a *Anchor) Want(wanted bool) {
+	was := a.wanted
+	a.wanted = wanted
+	if wanted != was && a.life != 0 {
+		a.Save(a.life, a.mark)
+	}
+}
+
 // Save implements panel.Anchor. If it cannot, it removes the earlier numbers.
 func (a *Anchor) Save(life, mark uint64) {
+	a.life, a.mark = life, mark
+	if !a.wanted {
+		_ = os.Remove(a.Path) // any that is left is another user's, and is not believed
+		return
+	}
 	err := a.write(wire.AppendU64s(nil, life, mark))
 	if err != nil {
 		if stuck := os.Remove(a.Path); !errors.Is(stuck, fs.ErrNotExist) {

@@ -14,8 +14,13 @@ func TestAnAnchorReturnsItsLastNumbersOrNone(t *testing.T) {
 			t.Errorf("%s it has %d and %d", when, life, mark)
 		}
 	}
-	holds("at first", 0)
 	a.Save(1, 2)
+	holds("before it is wanted", 0)
+	a.Want(true)
+	holds("once it is wanted", 1)
+	a.Want(false)
+	holds("once it no longer is", 0)
+	a.Want(true)
 	a.Save(2, 4)
 	holds("once it is saved", 2)
 	if os.Chown(path, os.Geteuid()+1, -1) == nil {

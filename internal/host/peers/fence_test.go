@@ -73,22 +73,26 @@ func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 
 func TestTheSitesClockTellsALeapFromAPause(t *testing.T) {
 	const gap = 40 * time.Second
-	for name, c := range map[string]struct{ siteMoves, want time.Duration }{
-		"a leap": {0, gap}, "a pause": {gap, 0}, "a pause, and a lead whose clock is behind": {-time.Hour, 0},
+	for name, c := range map[string]struct {
+		siteMoves, want time.Duration
+		nextLead        uint64
+	}{
+		"a leap": {0, gap, 1}, "a pause": {gap, 0, 1}, "a pause, and a clock that is set back": {-time.Hour, 0, 1},
+		"a pause, and another lead whose clock is behind by as much": {0, 0, 2},
 	} {
 		var l leaps
 		var age, missed time.Duration
-		site := 1000 * time.Hour
+		site, lead := 1000*time.Hour, uint64(1)
 		run := func() {
 			for range 20 {
 				age, site = age+100*time.Millisecond, site+100*time.Millisecond
-				l.note(age, site, missed)
+				l.note(lead, age, site, missed)
 			}
 		}
 		run()
 		age, missed = age+gap, gap
-		l.note(age, site+100*time.Millisecond, missed) // it has waited in the socket
-		site += c.siteMoves
+		l.note(lead, age, site+100*time.Millisecond, missed) // it has waited in the socket
+		site, lead = site+c.siteMoves, c.nextLead
 		run()
 		if l.total != c.want {
 			t.Errorf("%s is taken for a leap of %v", name, l.total)

@@ -88,7 +88,7 @@ func (d *Directory) Tick(now time.Time, awake time.Duration) {
 	}
 	d.awake += awake
 	if at := d.access.TableAt; !at.IsZero() {
-		d.leaps.note(at.Sub(d.born), d.access.SiteClock, now.Sub(d.born)-d.awake)
+		d.leaps.note(d.access.SiteLead, at.Sub(d.born), d.access.SiteClock, now.Sub(d.born)-d.awake)
 	}
 	for _, h := range d.keys.DropRevoked() {
 		d.peers[h].confirmed = false

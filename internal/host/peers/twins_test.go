@@ -28,7 +28,7 @@ func dismissed(twins [2]twin) (told [2]bool) {
 	for i, process := range both {
 		number := twins[i].born/access.IdlePeriod + 1
 		process.access.FirstBulletin = wire.Serial{Life: 1 + twins[i].lead, Number: uint64(number)}
-		process.leaps.note(clockSteady, clockSteady, 0)
+		process.leaps.note(0, clockSteady, clockSteady, 0)
 		process.access.FirstAt = start.Add(number * access.IdlePeriod)
 	}
 	p, now := judge.Of(both[0].self), start.Add(30*time.Second)
@@ -42,7 +42,7 @@ func dismissed(twins [2]twin) (told [2]bool) {
 			}
 			from.awake -= twins[i].frozen
 			if leap, age := twins[i].leap, sent.Sub(from.born); leap > 0 {
-				from.leaps.note(age+leap, age, leap)
+				from.leaps.note(0, age+leap, age, leap)
 			}
 			hello := from.writeHello(sent.Add(twins[i].leap), from.Of(judge.self), p.challenge, false, 0)
 			judge.TakeHello(now, p, from.keys.Sign(judge.self, wire.Packet{From: from.incarnation, Payload: hello}))

@@ -34,6 +34,7 @@ type Client struct {
 
 	TableAt   time.Time
 	SiteClock time.Duration // what the bulletin that brought it said
+	SiteLead  uint64        // and the life of the lead whose clock that is
 	place     int           // spreads the site's clients over its relays
 	home      *Relay
 	agreed    time.Time // when the home last seemed well informed
@@ -68,7 +69,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		if err != nil {
 			return err
 		}
-		c.Table, c.TableAt, c.SiteClock = bulletin.Table, now, bulletin.Clock
+		c.Table, c.TableAt, c.SiteClock, c.SiteLead = bulletin.Table, now, bulletin.Clock, bulletin.Serial.Life
 		if c.FirstAt.IsZero() {
 			c.FirstBulletin, c.FirstAt = bulletin.Serial, now
 			if r := c.Relay(relay); r != nil {

@@ -127,3 +127,29 @@ func TestAMajorityEndsAStepThoughItsRelaysHaveRestarted(t *testing.T) {
 		t.Error("the majority is still in doubt")
 	}
 }
+
+// The second delegate seals, since its note has stalled and the first was silent. The first's note then gets through, and its commit ends that complaint.
+func TestAViewThatEndsForASilenceCallsNobodyLate(t *testing.T) {
+	w := joined(t, 1, 1)
+	first, second := w.at(0, 0), w.at(1, 0)
+	w.openAll()
+	w.relays.Misses = func(_ mesh.Site, _ uint8, q panel.Question) bool { return q.Note.Count > 0 }
+	w.relays.Ignored = panel.Prepare
+	w.each(w.vote)
+	w.pass(4 * wan)
+	w.route = isolating(0)
+	w.pass(patience / 2)
+	w.expire(second)
+	w.route = dropping(func(from, to *node) bool { return from == second && to == first })
+	w.pass(time.Second)
+	w.relays.Ignored = 0
+	w.await("the seal", patience, func(n *node) bool { return n == first || n.views.Sealed })
+	w.relays.Misses = nil
+	w.expect(0, patience, 0, 0)
+	w.route = steady
+	w.await("the view's end", patience, knows(1))
+	if o, _ := first.Outcome(1); o.Fault.Cause != commit.Silent {
+		t.Errorf("it is put down to site %d: %v", o.Fault.Site, o.Fault)
+	}
+	w.commitOne()
+}

@@ -1,6 +1,7 @@
 package fixed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -107,7 +108,9 @@ func (r *reformer) settle(past *memory) (l commit.Ledger, ok bool) {
 		return l, true
 	}
 	s, awaited := r.seals(past)
-	gone, f := m.gone(past.view), m.round.complaint().Or(commit.Fault{Site: m.cfg.Self.Site, Cause: commit.Late, Detail: "the sites have not agreed yet"})
+	// A restart is complained of in every step. A silence is not, and the step that it held up may have been decided since the first seal.
+	silence := commit.Fault{Site: m.cfg.Self.Site, Cause: commit.Silent, Detail: "the sites could not hear each other while the last step was being decided"}
+	gone, f := m.gone(past.view), cmp.Or(m.round.complaint(), silence)
 	if gone != 0 {
 		f = m.round.restartOf(gone)
 	}

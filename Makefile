@@ -13,8 +13,8 @@ AUDIT ?=
 # The simulator's long campaign.
 SEEDS ?= 100000
 FIRST ?= 1
-# The networks of make corpus. Seeds below 1000 are for tuning, and the rest for reporting.
-CORPUS ?= 350
+# The networks of each family in make corpus. Seeds below 1000 are for tuning, and the rest for reporting.
+CORPUS ?= 220
 CORPUS_FIRST ?= 1000
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
@@ -92,7 +92,7 @@ race-sim: test-deps
 	nice go test -race -short -timeout 40m $(SIM) -run Seed
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Launch|Succession|Casualty|Circle|Lasting|Grace|Kind|Away|LateRoot|LateAmidRelayFault|Reserve|Revival|Turn|Share)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Launch|Succession|Casualty|Circle|Lasting|Grace|Kind|Away|LateRoot|LateAmidRelayFault|Reserve|Revival|Turn|Share|Stolen|OnlyRelay)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 models: test-deps ## Search the models of agreement to their largest sizes (minutes)
 	go test -timeout 0 $(MODELS) -states 5000000

@@ -15,6 +15,28 @@
 
 `TestALeadTooSlowEvenForItsCheckupsIsReplaced -seed 14` once failed, and passes on 352f6118. It was not traced.
 
+## A redraw, and 13,700 new seeds
+
+On 95cfc8e6 with protocol 4, a host's hello was made two bytes shorter, by leaving out its range of protocols. That changes nothing but timing. The whole suite then failed in three tests, so those bytes are still sent.
+
+| Test | It showed | Cause |
+| --- | --- | --- |
+| `TestLaunchSeeds` 44 | the newer of two processes was stopped | [Fixed](pause-passes-for-a-leap.md) |
+| `TestAnInboundUplinkIsFoundInEveryWorld`, world 24 | no limit was told | Open. It fails in 3 worlds of 144, so the test's 24 fail about two redraws in five. In all three the limit was found, but the links' capacities had fallen to their parts of it, and added up to 0.9 to 1.17 of it. So it seemed to explain nothing: it was not told in one world, and was forgotten in two. We infer that `Link.awaitsSiblings` did not hold those links back |
+| `TestTroubleThatSparesTheLANIsFoundOnTheLanes`, 5% loss | the relay was not named in 10 s | Open, and not traced. It passed with 20 other seeds |
+
+That build then ran new seeds, from 500001:
+
+| Family | Seeds | Failed |
+| --- | --- | --- |
+| `TestSeeds` | 3,000 | 500018: [a false reason for an abort](view-ends-with-a-false-reason.md), which is fixed |
+| `TestElasticSeeds` | 3,000 | none |
+| `TestSuccessionSeeds`, `TestLaunchSeeds` | 2,000 each | none |
+| `TestTurnSeeds`, `TestGraceSeeds` | 1,500 each | none |
+| `TestCasualtySeeds` | 700 | none |
+
+No judge was wrong. So the families now fail far less than once in 2,000, and most of a redraw's risk is in scripted tests whose verdict depends on their world.
+
 ## Two lost jobs on 9b6e217f
 
 **`TestSuccessionSeeds` 100: the judge was wrong.** Host 2/0 lost power in commit 67. Its new process had caught up to 58 when the sole member was killed, so no live host had its groups after 67.

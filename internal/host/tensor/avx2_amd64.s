@@ -25,7 +25,10 @@
 
 #define WIDTH 8
 #define UPPER(v, h) VEXTRACTF128 $1, v, h
-#define PACK(v, h, to) UPPER(v, H3); VPACKUSDW H3, h, h; VMOVDQU h, to
+#define LOAD_BF16(from, v, h) EIGHT_BF16(from, v)
+#define HALF_BF16(from) VMOVQ from, X0; VPSHUFB widen<>(SB), X0, X0
+#define PACK_BF16(to) VPSRLD $16, Y2, Y2; VPSRLD $16, Y3, Y3; VPACKUSDW Y3, Y2, Y2; VPERMQ $0xd8, Y2, Y2; VMOVDQU Y2, to
+#define PREPARE_BF16
 #define NO_SIGNS(v) VTESTPS v, v
 #define EACH(DO, X) DO(X, 0, V5, V9); DO(X, 1, V6, V10); DO(X, 2, V7, V11); DO(X, 3, V8, V12)
 #define LOST2 V7

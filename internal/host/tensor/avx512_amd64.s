@@ -25,11 +25,29 @@
 
 #define WIDTH 16
 #define UPPER(v, h) VEXTRACTF32X8 $1, v, h
-#define PACK(v, h, to) VPMOVDW v, to
+#define LOAD_BF16(from, v, h) VMOVDQU from, h; VPERMW.Z v, Z16, K2, v
+#define HALF_BF16(from) EIGHT_BF16(from, Y0)
+#define PACK_BF16(to) VPERMT2W Z3, Z17, Z2; VMOVDQU64 Z2, to
 #define NO_SIGNS(v) VPMOVD2M v, K1; KORTESTW K1, K1
 #define EACH(DO, X) DO(X, 0, V5, V9); DO(X, 1, V6, V10)
 #define LOST2 V5
 #define LOST3 V6
+
+// Z16 takes each half word to twice its place, and the next, which K2 marks. Z17 takes every odd one.
+#define PREPARE_BF16 \
+	VPMOVZXBW counting<>(SB), Z17; \
+	VPSRLW    $1, Z17, Z16;        \
+	VPADDW    Z17, Z17, Z17;       \
+	SPLAT(0x00010001, Z3);         \
+	VPADDW    Z3, Z17, Z17;        \
+	MOVL      $0xaaaaaaaa, DX;     \
+	KMOVD     DX, K2
+
+DATA counting<>+0(SB)/8, $0x0706050403020100
+DATA counting<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA counting<>+16(SB)/8, $0x1716151413121110
+DATA counting<>+24(SB)/8, $0x1f1e1d1c1b1a1918
+GLOBL counting<>(SB), RODATA|NOPTR, $32
 
 #include "kernels_amd64.h"
 

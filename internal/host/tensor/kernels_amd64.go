@@ -8,7 +8,7 @@ import (
 
 var (
 	useAVX2   = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
-	useAVX512 = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512DQ)
+	useAVX512 = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512DQ, cpuid.AVX512BW)
 )
 
 // whole returns how many of n bytes a kernel that takes so many at a time can do.

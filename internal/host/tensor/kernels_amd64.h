@@ -1,12 +1,24 @@
 // The bodies of the kernels that add and check, for every type and both instruction sets. The file that includes this defines:
 //
-//	V0 to V15, H0, H2, H3 whole registers, and lower halves
-//	WIDTH                 the float32s in a register
-//	UPPER(v, h)           takes the upper half of v
-//	PACK(v, h, to)        stores the low halves of v's words; h is v's lower half, and H3 is spare
-//	NO_SIGNS(v)           sets the zero flag if no word of v is negative
-//	EACH(DO, X)           calls DO(X, i, sums, magnitudes) for each register of Lanes float64s
-//	LOST2, LOST3          the registers that have the lanes of the second float32 register of a pair
+//	V0 to V15, H0, H2, H3  whole registers, and lower halves
+//	WIDTH                  the float32s in a register
+//	UPPER(v, h)            takes the upper half of v
+//	LOAD_BF16(from, v, h)  fills v, whose lower half is h, with float32s
+//	HALF_BF16(from)        does the same for H0
+//	PACK_BF16(to)          stores the upper halves of the words of V2 and V3
+//	PREPARE_BF16           sets up what LOAD_BF16 and PACK_BF16 need
+//	NO_SIGNS(v)            sets the zero flag if no word of v is negative
+//	EACH(DO, X)            calls DO(X, i, sums, magnitudes) for each register of Lanes float64s
+//	LOST2, LOST3           the registers that have the lanes of the second float32 register of a pair
+
+// Shuffles four bfloat16s into the lower half of a register of 256 bits as float32s, and the next four into the upper.
+DATA widen<>+0(SB)/8, $0x0302808001008080
+DATA widen<>+8(SB)/8, $0x0706808005048080
+DATA widen<>+16(SB)/8, $0x0b0a808009088080
+DATA widen<>+24(SB)/8, $0x0f0e80800d0c8080
+GLOBL widen<>(SB), RODATA|NOPTR, $32
+
+#define EIGHT_BF16(from, Y) VBROADCASTI128 from, Y; VPSHUFB widen<>(SB), Y, Y
 
 // A check is the first to read an input, and the adder the first to touch a result.
 // The processor's own prefetching stops at the end of each page.
@@ -14,10 +26,8 @@
 
 #define SPLAT(bits, v) MOVL $(bits), DX; VMOVD DX, X2; VPBROADCASTD X2, v
 
-// These fill v with float32s.
-#define LOAD_F32(from, v) VMOVUPS from, v
-#define LOAD_F16(from, v) VCVTPH2PS from, v
-#define LOAD_BF16(from, v) VPMOVZXWD from, v; VPSLLD $16, v, v
+#define LOAD_F32(from, v, h) VMOVUPS from, v
+#define LOAD_F16(from, v, h) VCVTPH2PS from, v
 
 // The check: DI is the laneSums, SI the data and CX its length.
 
@@ -30,8 +40,8 @@
 	VMOVUPD magnitudes, (laneSums_magnitudes+i*4*WIDTH)(DI)
 
 #define DOUBLES_F32(i) VCVTPS2PD (i*2*WIDTH)(SI), V0
-#define DOUBLES_F16(i) LOAD_F16((i*WIDTH)(SI), H0); VCVTPS2PD H0, V0
-#define DOUBLES_BF16(i) LOAD_BF16((i*WIDTH)(SI), H0); VCVTPS2PD H0, V0
+#define DOUBLES_F16(i) VCVTPH2PS (i*WIDTH)(SI), H0; VCVTPS2PD H0, V0
+#define DOUBLES_BF16(i) HALF_BF16((i*WIDTH)(SI)); VCVTPS2PD H0, V0
 
 #define ADD_TO_LANES(DOUBLES, i, sums, magnitudes) \
 	DOUBLES(i);            \
@@ -73,10 +83,10 @@ done:                                \
 #define READ_LOST(unused, i, lost, other) VMOVUPD (adder_lost+i*4*WIDTH)(R10), lost
 #define WRITE_LOST(unused, i, lost, other) VMOVUPD lost, (adder_lost+i*4*WIDTH)(R10)
 
-// Each type has a way to round v into memory, and a different one to round it into V2 for the account.
-#define STORE_F32(v, to) VMOVUPS v, to
+// Each type has a way to round both sums into memory, and a different one to round v into V2 for the account.
+#define STORE_F32 VMOVUPS V0, (DI); VMOVUPS V1, (4*WIDTH)(DI)
 
-#define STORE_F16(v, to) VCVTPS2PH $0, v, to
+#define STORE_F16 VCVTPS2PH $0, V0, (DI); VCVTPS2PH $0, V1, (2*WIDTH)(DI)
 
 // Adding a large number and taking it away again does the rounding: see roundAfresh.
 #define CONSTANTS_F16 SPLAT(const_infinity, V12); SPLAT(const_f16Smallest, V13); SPLAT(const_f16Rounder, V14)
@@ -88,14 +98,13 @@ done:                                \
 	VSUBPS  V3, V2, V2
 
 // The last bit that stays breaks a tie. A NaN stays one: that of a sum of bfloat16s has no bits in the half that could carry.
-#define CONSTANTS_BF16 SPLAT(0x7fff, V12); SPLAT(0x8000, V13); SPLAT(0xffff, V14); SPLAT(0x10000, V15)
-#define STORE_BF16(v, to) \
-	VPSLLD $15, v, V2;  \
-	VPSRLD $31, V2, V2; \
-	VPADDD V12, v, V3;  \
-	VPADDD V3, V2, V2;  \
-	VPSRLD $16, V2, V2; \
-	PACK(V2, H2, to)
+#define CONSTANTS_BF16 SPLAT(0x7fff, V12); SPLAT(0x8000, V13); SPLAT(0xffff, V14); SPLAT(0x10000, V15); PREPARE_BF16
+#define ROUND_BF16(v, to) \
+	VPSLLD $15, v, V4;  \
+	VPSRLD $31, V4, V4; \
+	VPADDD V12, v, to;  \
+	VPADDD V4, to, to
+#define STORE_BF16 ROUND_BF16(V0, V2); ROUND_BF16(V1, V3); PACK_BF16((DI))
 
 // Up from a half, and then back to even if it was a tie, which is when the low half carries nothing on adding 0xffff.
 #define AFRESH_BF16(v) \
@@ -125,8 +134,8 @@ done:                                \
 source:                                        \
 	MOVQ         source_data(BX), SI;          \
 	VBROADCASTSS source_scale(BX), V4;         \
-	LOAD((SI)(AX*1), V2);                      \
-	LOAD((size*WIDTH)(SI)(AX*1), V3);          \
+	LOAD((SI)(AX*1), V2, H2);                  \
+	LOAD((size*WIDTH)(SI)(AX*1), V3, H3);      \
 	VMULPS       V4, V2, V2;                   \
 	VMULPS       V4, V3, V3;                   \
 	VADDPS       V2, V0, V0;                   \
@@ -147,8 +156,7 @@ scaled:                                        \
 	VANDNPS      V1, SIGN, V3;                 \
 	VPMAXUD      V2, V3, V2;                   \
 	VPMAXUD      V2, PEAK, PEAK;               \
-	STORE(V0, (DI));                           \
-	STORE(V1, (size*WIDTH)(DI))
+	STORE
 
 #define ACCOUNT_PAIR(AFRESH, skip) \
 	CMPB adder_accounts(R10), $0;      \

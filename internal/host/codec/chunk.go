@@ -63,7 +63,10 @@ type Chunk struct {
 func (c *Chunk) Head() []byte { return c.head[:c.headSize] }
 
 // Hash returns the hash of a slice's result.
-func Hash(number int, result []byte) xxh3.Uint128 { return xxh3.Hash128Seed(result, uint64(number)) }
+func Hash(number int, result []byte) xxh3.Uint128 {
+	fetchPages(result) // it is also hashed long after it was written
+	return xxh3.Hash128Seed(result, uint64(number))
+}
 
 func hashUnder(head []byte, number int, values []byte) xxh3.Uint128 {
 	if len(head) == resultHead {
@@ -101,7 +104,6 @@ func fetchPages(buffers ...[]byte) {
 
 // Pack encodes, exactly, a result that is not a sum. Room is as long as the result.
 func (w *Worker) Pack(room, result []byte, s Slice) Chunk {
-	fetchPages(result)
 	c := Chunk{headSize: resultHead}
 	c.seal(s.Number, result)
 	w.encodeExactly(&c, room, result, s)

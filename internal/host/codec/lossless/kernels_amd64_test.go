@@ -8,4 +8,5 @@ func TestNarrowKernelsMatchThemToo(t *testing.T) {
 	useKernels(false)
 	defer useKernels(true)
 	TestKernelsMatchTheirPortableTwins(t)
+	TestCodesAreTheSameEverywhere(t)
 }

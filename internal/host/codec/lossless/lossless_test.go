@@ -3,14 +3,18 @@ package lossless
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
@@ -188,6 +192,88 @@ func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 	}
 }
 
+// eachShape calls do with inputs that are the same on every machine. Each byte of their words is
+// random, constant or skewed, some of their groups are zero, and their lengths are drawn.
+func eachShape(rounds int, do func(r *rand.Rand, src []byte, f16 bool)) {
+	for round := range rounds {
+		r := rand.New(rand.NewPCG(uint64(round), 7))
+		src, zeros := make([]byte, r.IntN(1+chunkSize>>r.IntN(8))), r.IntN(3)/2*r.IntN(100)
+		spreads := [4]int{}
+		for i := range spreads {
+			spreads[i] = []int{256, 256, 1, 1 + r.IntN(24)}[r.IntN(4)]
+		}
+		for group := range slices.Chunk(src, groupSize) {
+			if r.IntN(100) < zeros {
+				continue
+			}
+			for i := range group {
+				group[i] = byte(r.IntN(spreads[i%4]))
+				if spreads[i%4] < 256 {
+					group[i] = min(group[i], byte(r.IntN(spreads[i%4])))
+				}
+			}
+		}
+		do(r, src, round%5 == 0)
+	}
+}
+
+// fenced returns a function that copies bytes to just before, or just after, a page that cannot be read or written.
+func fenced(t testing.TB) func(b []byte, atEnd bool) []byte {
+	const fence, room = 64 << 10, 64 << 10
+	all, err := unix.Mmap(-1, 0, fence+room+fence, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(all) })
+	open := all[fence:][:room]
+	if err := unix.Mprotect(open, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		t.Fatal(err)
+	}
+	return func(b []byte, atEnd bool) []byte {
+		at := 0
+		if atEnd {
+			at = room - len(b)
+		}
+		return open[at:][:copy(open[at:], b)]
+	}
+}
+
+// Every machine and every set of kernels must write the same codes, and make the same of damaged ones, without straying from a buffer.
+func TestCodesAreTheSameEverywhere(t *testing.T) {
+	var c Coder
+	all, words, codes := sha256.New(), fenced(t), fenced(t)
+	eachShape(400, func(r *rand.Rand, src []byte, f16 bool) {
+		atEnd := r.IntN(4) > 0
+		room := codes(src, atEnd)
+		n, ok := c.Encode(room, words(src, atEnd), f16)
+		if !ok {
+			return
+		}
+		code := bytes.Clone(room[:n])
+		all.Write(code)
+		if _, ok := c.Encode(codes(code, atEnd), src, f16); !ok {
+			t.Fatalf("a code of %d bytes does not fit as many", n)
+		}
+		if _, ok := c.Encode(codes(code[:r.IntN(max(n, 1))], atEnd), src, f16); ok && n > 0 {
+			t.Fatalf("a code of %d bytes fits fewer", n)
+		}
+		dst := words(make([]byte, len(src)), atEnd)
+		if err := c.Decode(dst, codes(code, atEnd)); err != nil || !bytes.Equal(dst, src) {
+			t.Fatalf("%d bytes did not come back: %v", len(src), err)
+		}
+		for range min(n, 12) {
+			damaged := codes(code[:n-r.IntN(4)/3*r.IntN(n)], atEnd)
+			damaged[r.IntN(1+(len(damaged)-1)>>r.IntN(12))] ^= 1 << r.IntN(8)
+			if c.Decode(dst, damaged) == nil {
+				all.Write(dst)
+			}
+		}
+	})
+	if got, want := fmt.Sprintf("%x", all.Sum(nil)[:8]), "3eac338717f76591"; got != want {
+		t.Errorf("the codes hash to %s, not %s; if you have changed the format or the planner, put the new hash here", got, want)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	const size = 1030
 	for _, s := range samples(f) {
@@ -195,9 +281,10 @@ func FuzzDecode(f *testing.F) {
 		n, _ := new(Coder).Encode(code, s.data[:size], s.f16)
 		f.Add(code[:n], uint16(size))
 	}
+	words, codes := fenced(f), fenced(f)
 	f.Fuzz(func(t *testing.T, code []byte, size uint16) {
-		dst := make([]byte, size)
-		if new(Coder).Decode(dst, code) == nil {
+		dst := words(make([]byte, size), true)
+		if new(Coder).Decode(dst, codes(code[:min(len(code), chunkSize)], true)) == nil {
 			roundTrip(t, dst, size%2 == 0)
 		}
 		roundTrip(t, code, size%2 == 0)

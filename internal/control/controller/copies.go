@@ -27,7 +27,7 @@ func newCopies(plan *mesh.Plan, home mesh.Site) copies {
 }
 
 // to returns a site's copy, which always fits a frame. Of a large plan it has what that site acts on: its
-// own routes, every packing's ring and pace, and the trees of the jobs that it leads.
+// own routes, every packing's ring and pace, the edges of its own jobs, and the trees of the jobs that it leads.
 func (c copies) to(site mesh.Site) []byte {
 	if len(c.whole) <= smallPlan || (site == c.home && len(c.whole) <= largestPlan) {
 		return c.whole
@@ -38,7 +38,10 @@ func (c copies) to(site mesh.Site) []byte {
 	// Routes and rings alone always fit: the planner lists at most 16 paths a pair, and 32 packings.
 	for most := mesh.MaxSites * mesh.MaxSites; ; most = most * 7 / 8 {
 		for i, k := range c.plan.Packings {
-			part.Packings[i].Trees = nil
+			part.Packings[i].Trees, part.Packings[i].Edges = nil, nil
+			if k.Sites.Has(site) {
+				part.Packings[i].Edges = ownFirst(k.Edges, site, most)
+			}
 			if k.Sites.Sites()[0] == site {
 				part.Packings[i].Trees = sample(k.Trees, most)
 			}
@@ -47,6 +50,14 @@ func (c copies) to(site mesh.Site) []byte {
 			return body
 		}
 	}
+}
+
+// ownFirst returns at most so many edges. A site sends by its own, and only estimates by the others.
+func ownFirst(edges []mesh.Route, site mesh.Site, most int) []mesh.Route {
+	if len(edges) > most {
+		edges = slices.DeleteFunc(slices.Clone(edges), func(r mesh.Route) bool { return r.From != site })
+	}
+	return edges[:min(len(edges), most)]
 }
 
 // sample returns at most so many of the trees, taken at even steps along their weights, which sum to one.

@@ -34,7 +34,8 @@ type work struct {
 	substantial    bool      // some pair has enough to send that routes matter
 }
 
-func readWork(net *network, rows mesh.Table) work {
+// readWork is given the paths that hosts have for each pair's edges, in each job that is at work there.
+func readWork(net *network, rows mesh.Table, edges func(from, to mesh.Site) [][]mesh.Path) work {
 	pairs := len(net.up)
 	w := work{stream: make([]float64, pairs), routed: make([]float64, pairs), tree: make([]float64, pairs)}
 	for from, row := range rows {
@@ -42,20 +43,41 @@ func readWork(net *network, rows mesh.Table) work {
 			pair := net.link(from, to)
 			w.stream[pair], w.routed[pair] = float64(backlog.Stream), float64(backlog.Routed)
 			w.collective = w.collective || backlog.Routed > 0
-			if net.up[pair] {
-				w.tree[pair] += float64(backlog.Tree)
-			} else if backlog.Tree > 0 {
-				// A tree edge with no link needs a route, and loads the links on it.
-				w.routed[pair] += float64(backlog.Tree)
-				routes := net.shortestFrom(from, net.slowness())
-				for _, l := range routes.routeTo(to) {
-					w.tree[l] += float64(backlog.Tree)
+			if backlog.Tree > 0 {
+				jobs := edges(mesh.Site(from), mesh.Site(to))
+				for _, paths := range jobs {
+					w.addEdge(net, from, to, float64(backlog.Tree)/float64(len(jobs)), paths)
 				}
 			}
 			w.substantial = w.substantial || needsRoute(row.Links[to], w.stream[pair]+w.routed[pair])
 		}
 	}
 	return w
+}
+
+// addEdge puts the backlog of a tree's edge on the links that will carry it.
+func (w *work) addEdge(net *network, from, to int, bytes float64, paths []mesh.Path) {
+	var routes []flow
+	for _, p := range paths {
+		if r := net.routeVia(from, p.Via, to); net.works(r) {
+			routes = append(routes, flow{route: r, rate: p.Rate})
+		}
+	}
+	switch pair := net.link(from, to); {
+	case len(routes) > 0:
+	case net.up[pair]:
+		routes = []flow{{route: route{pair}, rate: 1}}
+	default: // it needs a route, as a stream would
+		w.routed[pair] += bytes
+		shortest := net.shortestFrom(from, net.slowness())
+		routes = []flow{{route: shortest.routeTo(to), rate: 1}}
+	}
+	total := totals(routes, 1)[0]
+	for _, f := range routes {
+		for _, l := range f.route {
+			w.tree[l] += bytes * (f.rate / total)
+		}
+	}
 }
 
 // needsRoute reports whether a backlog is more than a pair's direct link takes

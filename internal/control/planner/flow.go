@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/control/planner/simplex"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 const (
@@ -52,7 +53,7 @@ func newFlowProgram(net *network, demands []demand) *flowProgram {
 	total := 0.0
 	p.eachShortest(p.cost, func(d int, routes *shortest) {
 		p.cheapest = append(p.cheapest, flow{demand: d, route: routes.routeTo(demands[d].to)})
-		if routes.reaches(demands[d].to) {
+		if routes.Reaches(mesh.Site(demands[d].to)) {
 			total += demands[d].bytes
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/control/planner/simplex"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	mostForSimplex = 12
 	// treesPerSite is enough for a thin link's share to be a whole number of trees, nearly.
 	treesPerSite = 12
+	// A few sites may have a detour through each of many others.
+	leastTreesWithDetours = 256
 	// A row's price is its finishing time, squared so many times. Fewer leave the tightest rows
 	// too full, and more take several plans to settle.
 	steepness = 5
@@ -34,18 +37,26 @@ const (
 	leafRoom = 1.25
 )
 
-// crossing returns the seconds that a chunk takes over an edge.
-func (g *jobGraph) crossing(e int) float64 {
-	seconds := g.delay[e] + forestHopDelay
-	for _, l := range g.routes[e] {
-		seconds += min(hopChunks*wire.ChunkSize/(g.limits.capacity[g.limits.rowsOf[l][0]]*g.limits.unit), slowestHop)
+// crossing returns the seconds that a chunk takes over an edge, by some path.
+func (g *jobGraph) crossing(e int, v via) float64 {
+	seconds := g.depth(e, v, forestHopDelay)
+	for _, l := range g.route(e, v) {
+		seconds += g.sending(l)
 	}
 	return seconds
+}
+
+// sending is a link's part of that, beyond its delay.
+func (g *jobGraph) sending(l int) float64 {
+	return min(hopChunks*wire.ChunkSize/(g.limits.capacity[g.limits.rowsOf[l][0]]*g.limits.unit), slowestHop)
 }
 
 // replant returns a forest for g, in which each site is the root of a share of the trees by what it has to spare. It keeps those of old that it can.
 func replant(g *jobGraph, old []pairing) []pairing {
 	size := treesPerSite * g.nodes()
+	if g.hasDetours() {
+		size = max(size, leastTreesWithDetours)
+	}
 	owed, total := g.spare(), 0.0
 	for _, spare := range owed {
 		total += spare
@@ -56,7 +67,7 @@ func replant(g *jobGraph, old []pairing) []pairing {
 	trees := make([]pairing, 0, size)
 	for i, t := range old {
 		if root := t.halves[reducing].root; owed[root] > 0 && len(trees) < size && g.holdsAll(old[i:i+1]) {
-			trees = append(trees, t)
+			trees = append(trees, pairing{t.halves, 1 / float64(size)})
 			owed[root]--
 		}
 	}
@@ -90,11 +101,23 @@ func (g *jobGraph) spare() []float64 {
 func (g *jobGraph) width(ph phase, v int) float64 {
 	lim := &g.limits
 	load, total := make([]float64, len(lim.capacity)), 0.0
+	add := func(r route) {
+		own := lim.capacity[lim.rowsOf[r[0]][0]]
+		lim.addLoad(load, r, own)
+		total += own
+	}
 	for u := range g.nodes() {
 		if r := g.routes[g.edge(ph, v, u)]; r != nil {
-			own := lim.capacity[lim.rowsOf[r[0]][0]]
-			lim.addLoad(load, r, own)
-			total += own
+			add(r)
+		}
+	}
+	for far := range g.net.sites {
+		l := g.net.link(int(g.sites[v]), far)
+		if ph == spreading {
+			l = g.net.link(far, int(g.sites[v]))
+		}
+		if g.hasDetours() && lim.rowsOf[l] != nil && !slices.Contains(g.sites, mesh.Site(far)) {
+			add(route{l})
 		}
 	}
 	for row, bytes := range load {
@@ -105,14 +128,16 @@ func (g *jobGraph) width(ph phase, v int) float64 {
 	return total
 }
 
-// tender is the state of one forest's improvement. All but rows are by row.
+// tender is the state of one forest's improvement. Its figures are by row, unless they say otherwise.
 type tender struct {
 	graph  *jobGraph
-	rows   [][]int   // by edge: those that it uses
+	rows   [][]int   // by edge: those that its own route uses
 	queued []float64 // before the forest's work; times are over that of the last row at the start
 	each   []float64 // the time that one tree's edge adds
 	edges  []float64 // how many use it
 	price  []float64 // of one more
+	paths  []via     // by edge: the cheapest, lately
+	costs  []float64 // scratch for finding those
 	steady float64   // the time that the forest took at the start, with nothing queued
 }
 
@@ -123,7 +148,7 @@ func tend(g *jobGraph, trees []pairing, queued []float64, bytes float64, budget 
 	costs := [phases]*treeCosts{newTreeCosts(n), newTreeCosts(n)}
 	for ph, c := range costs {
 		for i := range c.depth {
-			c.depth[i] = forestHeightCost * g.crossing(g.edge(phase(ph), i/n, i%n))
+			c.depth[i] = forestHeightCost * g.crossing(g.edge(phase(ph), i/n, i%n), 0)
 		}
 	}
 	for range maxPasses {
@@ -134,6 +159,9 @@ func tend(g *jobGraph, trees []pairing, queued []float64, bytes float64, budget 
 			}
 			const stride = 7919 // a prime, so that the roots take turns
 			tree, scale := &trees[i*stride%len(trees)], float64(len(trees))/t.cost()
+			if g.hasDetours() {
+				budget.Spend(t.findPaths(scale))
+			}
 			for ph, c := range costs {
 				t.improve(&tree.halves[ph], c, scale)
 			}
@@ -149,7 +177,7 @@ func tend(g *jobGraph, trees []pairing, queued []float64, bytes float64, budget 
 func newTender(g *jobGraph, trees []pairing, queued []float64, bytes float64) *tender {
 	lim, rows := &g.limits, len(g.limits.capacity)
 	t := &tender{graph: g, rows: make([][]int, len(g.routes)), queued: make([]float64, rows), each: make([]float64, rows),
-		edges: g.loadOf(trees), price: make([]float64, rows)}
+		edges: g.loadOf(trees), price: make([]float64, rows), paths: make([]via, len(g.routes))}
 	for e, r := range g.routes {
 		for _, l := range r {
 			t.rows[e] = append(t.rows[e], lim.rowsOf[l]...)
@@ -205,33 +233,88 @@ func (t *tender) cost() (sum float64) {
 // finish returns a smooth measure of when the last rows finish.
 func (t *tender) finish() float64 { return math.Pow(t.cost(), 1/float64(1<<steepness)) }
 
-// improve gives each subtree in turn its best parent. Prices times scale make the mean tree cost 1, as in the linear program.
-func (t *tender) improve(h *half, costs *treeCosts, scale float64) {
-	g, n := t.graph, t.graph.nodes()
-	var s shape
-	costs.measure(h, &s)
-	use := func(v int, edges float64) {
-		for _, row := range t.rows[g.edge(h.phase, v, int(h.parent[v]))] {
-			t.add(row, edges)
+// findPaths gives each edge its cheapest, and returns the work that it took.
+func (t *tender) findPaths(scale float64) int {
+	g := t.graph
+	depth := func(l int) float64 { return forestHeightCost * (g.net.delay[l] + forestHopDelay + g.sending(l)) }
+	t.costs = g.linkCosts(t.costs, func(row int) float64 { return t.price[row] * scale }, depth)
+	return g.cheapestPaths(t.costs, t.paths) + 15*len(t.costs) + 150*len(t.paths)
+}
+
+// priceOn returns the price of one more edge on a path.
+func (t *tender) priceOn(e int, v via) (price float64) {
+	if v == 0 {
+		if t.rows[e] == nil {
+			return math.Inf(1)
+		}
+		for _, row := range t.rows[e] {
+			price += t.price[row]
+		}
+		return price
+	}
+	for _, l := range t.graph.route(e, v) {
+		for _, row := range t.graph.limits.rowsOf[l] {
+			price += t.price[row]
 		}
 	}
+	return price
+}
+
+// bestPath returns the best of an edge's own route, its cheapest lately and one that it holds, with the price of that.
+func (t *tender) bestPath(e int, held via, scale float64) (best via, price float64) {
+	g, least := t.graph, math.Inf(1)
+	price = least
+	for i, v := range [...]via{held, 0, t.paths[e]} {
+		if i > 0 && v == held {
+			continue
+		}
+		offer := t.priceOn(e, v) * scale
+		if v != 0 {
+			offer += g.toll(g.route(e, v))
+		}
+		if cost := offer + forestHeightCost*g.crossing(e, v)/float64(g.nodes()-1); cost < least {
+			best, price, least = v, offer, cost
+		}
+	}
+	return best, price
+}
+
+// improve gives each subtree in turn its best parent, and path to that. Prices times scale make the mean tree cost 1, as in the linear program.
+func (t *tender) improve(h *half, costs *treeCosts, scale float64) {
+	g, n := t.graph, t.graph.nodes()
+	use := func(v int, edges float64) {
+		for _, l := range g.routeOf(h, v) {
+			for _, row := range g.limits.rowsOf[l] {
+				t.add(row, edges)
+			}
+		}
+	}
+	for v := 0; v < n && g.hasDetours(); v++ {
+		costs.depth[v*n+int(h.parent[v])] = forestHeightCost * g.crossing(g.edge(h.phase, v, int(h.parent[v])), h.via[v])
+	}
+	var s shape
+	costs.measure(h, &s)
+	var paths [mesh.MaxSites]via
 	for v := range n {
 		if v == h.root {
 			continue
 		}
 		use(v, -1)
 		for u := range n {
-			rows, price := t.rows[g.edge(h.phase, v, u)], 0.0
-			for _, row := range rows {
-				price += t.price[row]
+			e := g.edge(h.phase, v, u)
+			if !g.hasDetours() {
+				costs.edge[v*n+u] = t.priceOn(e, 0) * scale
+				continue
 			}
-			costs.edge[v*n+u] = price * scale
-			if rows == nil {
-				costs.edge[v*n+u] = math.Inf(1)
+			var held via
+			if u == int(h.parent[v]) {
+				held = h.via[v]
 			}
+			paths[u], costs.edge[v*n+u] = t.bestPath(e, held, scale)
+			costs.depth[v*n+u] = forestHeightCost * g.crossing(e, paths[u])
 		}
-		if best := costs.bestParent(h, &s, v); best != int(h.parent[v]) {
-			h.parent[v] = uint8(best)
+		if best := costs.bestParent(h, &s, v); best != int(h.parent[v]) || paths[best] != h.via[v] {
+			h.parent[v], h.via[v] = uint8(best), paths[best]
 			costs.measure(h, &s)
 		}
 		use(v, 1)

@@ -18,10 +18,16 @@ const (
 // jobGraph is the edges that a job's trees may use. Its nodes are the job's
 // sites, numbered from 0 in ascending order.
 type jobGraph struct {
+	net    *network
 	sites  []mesh.Site
 	limits limits
-	routes []route   // by edge, from*nodes + to; nil if there is no such edge
-	delay  []float64 // by edge
+	routes []route   // each edge's own, at from*nodes + to; nil if it has none
+	delay  []float64 // of those
+
+	// An edge may also take the detours that are listed, or any through the sites outside: see detour.go.
+	listed   []detour
+	outside  mesh.SiteSet
+	resolved map[detour]route
 }
 
 func (g *jobGraph) nodes() int { return len(g.sites) }
@@ -34,11 +40,11 @@ func (g *jobGraph) edge(ph phase, child, parent int) int {
 	return parent*g.nodes() + child
 }
 
-// newJobGraph returns a connected graph. Its edges are the direct links; parts
+// newJobGraph returns a connected graph. Its edges' own routes are the direct links; parts
 // that those leave apart are joined through other sites, and parts that nothing
 // joins by the links that are down, so that a plan is ready for their return.
-func newJobGraph(net *network, set mesh.SiteSet) *jobGraph {
-	g := &jobGraph{sites: set.Sites()}
+func newJobGraph(net *network, set mesh.SiteSet, listed []detour, outside mesh.SiteSet) *jobGraph {
+	g := &jobGraph{net: net, sites: set.Sites(), outside: outside, resolved: map[detour]route{}}
 	n := g.nodes()
 	g.routes, g.delay = make([]route, n*n), make([]float64, n*n)
 	direct := func(from, to mesh.Site) route { return route{net.link(int(from), int(to))} }
@@ -67,6 +73,17 @@ func newJobGraph(net *network, set mesh.SiteSet) *jobGraph {
 		for _, l := range r {
 			inUse[l] = true
 		}
+	}
+	for _, d := range listed {
+		if r := g.route(d.edge, d.via); net.works(r) {
+			g.listed = append(g.listed, d)
+			for _, l := range r {
+				inUse[l] = true
+			}
+		}
+	}
+	for l, up := range net.up {
+		inUse[l] = inUse[l] || (up && outside != 0)
 	}
 	g.limits = net.limitsOf(inUse)
 	return g
@@ -104,12 +121,13 @@ type half struct {
 	phase  phase
 	root   int
 	parent parents
+	via    [mesh.MaxSites]via // the path of each node's edge
 }
 
 // holds reports whether the graph has all of a tree's edges.
 func (g *jobGraph) holds(h *half) bool {
 	for v := range g.nodes() {
-		if v != h.root && g.routes[g.edge(h.phase, v, int(h.parent[v]))] == nil {
+		if v != h.root && !g.allows(g.edge(h.phase, v, int(h.parent[v])), h.via[v]) {
 			return false
 		}
 	}
@@ -117,16 +135,30 @@ func (g *jobGraph) holds(h *half) bool {
 }
 
 // height returns the longest delay between a tree's root and a leaf, adding
-// perHop for each edge.
+// perHop for each edge, and for each link more of a detour.
 func (g *jobGraph) height(h *half, perHop float64) (height float64) {
 	for leaf := range g.nodes() {
 		depth := 0.0
 		for v := leaf; v != h.root; v = int(h.parent[v]) {
-			depth += g.delay[g.edge(h.phase, v, int(h.parent[v]))] + perHop
+			depth += g.depth(g.edge(h.phase, v, int(h.parent[v])), h.via[v], perHop)
 		}
 		height = max(height, depth)
 	}
 	return height
+}
+
+// depth returns what an edge adds to that.
+func (g *jobGraph) depth(e int, v via, perHop float64) float64 {
+	if v == 0 {
+		return g.delay[e] + perHop
+	}
+	r := g.route(e, v)
+	return r.along(g.net.delay) + perHop*float64(len(r))
+}
+
+// large reports whether a linear program would take too long.
+func (g *jobGraph) large() bool {
+	return g.nodes() > mostForSimplex || g.limits.links > mostForSimplex*(mostForSimplex-1)
 }
 
 // shallowest returns a tree with the fewest hops from the root to every node.

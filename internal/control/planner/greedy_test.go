@@ -18,7 +18,7 @@ func newGreedy(sites int) greedy { return greedy{newEstimator(sites), newDemandT
 func (g greedy) plan(now time.Time, table mesh.Table) *mesh.Plan {
 	rows := freshRows(table, len(table))
 	net := g.estimator.update(now, rows)
-	demands := g.demand.update(now, readWork(net, rows), [][]mesh.Site{nil})
+	demands := g.demand.update(now, readWork(net, rows, nil), [][]mesh.Site{nil})
 	return &mesh.Plan{Routes: greedyRoutes(net, rows, demands)}
 }
 

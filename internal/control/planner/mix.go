@@ -61,10 +61,10 @@ func normalise(pairs []pairing) {
 // loadOf returns the bytes on each row for each byte of gradient.
 func (g *jobGraph) loadOf(pairs []pairing) []float64 {
 	load := make([]float64, len(g.limits.capacity))
-	for _, p := range pairs {
-		for _, h := range p.halves {
+	for i := range pairs {
+		for ph := range phases {
 			for v := range g.nodes() {
-				g.limits.addLoad(load, g.routes[g.edge(h.phase, v, int(h.parent[v]))], p.weight)
+				g.limits.addLoad(load, g.routeOf(&pairs[i].halves[ph], v), pairs[i].weight)
 			}
 		}
 	}
@@ -88,16 +88,17 @@ func (g *jobGraph) latencyOf(pairs []pairing) (latency float64) {
 	return latency
 }
 
-// publish lists each distinct tree once.
+// publish lists each distinct tree once, whatever paths its edges were planned on.
 func (g *jobGraph) publish(pairs []pairing, sites int) []mesh.Tree {
 	var trees []mesh.Tree
-	listed := make(map[[phases]half]int, len(pairs))
+	listed := make(map[[phases]parents]int, len(pairs))
 	for _, p := range pairs {
-		if i, ok := listed[p.halves]; ok {
+		shape := [phases]parents{p.halves[reducing].parent, p.halves[spreading].parent}
+		if i, ok := listed[shape]; ok {
 			trees[i].Weight += p.weight
 			continue
 		}
-		listed[p.halves] = len(trees)
+		listed[shape] = len(trees)
 		trees = append(trees, mesh.Tree{
 			Root:   g.sites[p.halves[reducing].root],
 			Reduce: g.bySite(&p.halves[reducing], sites),

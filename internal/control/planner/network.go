@@ -58,48 +58,37 @@ func (n *network) via(r route) []mesh.Site {
 	return sites
 }
 
+// routeVia is the opposite of via.
+func (n *network) routeVia(from int, via []mesh.Site, to int) (r route) {
+	for _, next := range via {
+		r, from = append(r, n.link(from, int(next))), int(next)
+	}
+	return append(r, n.link(from, to))
+}
+
 // shortest holds the cheapest routes from one site to all the others.
 type shortest struct {
-	sites    int
-	cost     [mesh.MaxSites]float64 // infinite if there is no route
-	previous [mesh.MaxSites]int8
+	mesh.Cheapest
+	sites int
 }
 
-// shortestFrom runs Dijkstra's algorithm over the links that are up. Costs are
-// by link and not negative.
+// shortestFrom finds them over the links that are up. Costs are by link and not negative.
 func (n *network) shortestFrom(from int, cost []float64) shortest {
-	s := shortest{sites: n.sites}
-	for v := range n.sites {
-		s.cost[v], s.previous[v] = math.Inf(1), -1
-	}
-	s.cost[from] = 0
-	var done mesh.SiteSet
-	for u := from; u >= 0; {
-		done = done.With(mesh.Site(u))
-		next, least := -1, math.Inf(1)
-		for v := range n.sites {
-			if done.Has(mesh.Site(v)) {
-				continue
-			}
-			if l := n.link(u, v); n.up[l] && s.cost[u]+cost[l] < s.cost[v] {
-				s.cost[v], s.previous[v] = s.cost[u]+cost[l], int8(u)
-			}
-			if s.cost[v] < least {
-				next, least = v, s.cost[v]
-			}
+	var room [mesh.MaxSites * mesh.MaxSites]float64
+	usable := append(room[:0], cost...)
+	for l, up := range n.up {
+		if !up {
+			usable[l] = math.Inf(1)
 		}
-		u = next
 	}
-	return s
+	return shortest{mesh.CheapestFrom(mesh.Site(from), mesh.Below(n.sites), n.sites, usable), n.sites}
 }
-
-func (s *shortest) reaches(to int) bool { return !math.IsInf(s.cost[to], 1) }
 
 // routeTo returns the cheapest route, or nil if there is none.
 func (s *shortest) routeTo(to int) route {
 	var r route
-	for ; s.previous[to] >= 0; to = int(s.previous[to]) {
-		r = append(r, int(s.previous[to])*s.sites+to)
+	for from, ok := s.Before(mesh.Site(to)); ok; from, ok = s.Before(from) {
+		r, to = append(r, int(from)*s.sites+to), int(from)
 	}
 	slices.Reverse(r)
 	return r

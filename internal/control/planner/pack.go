@@ -30,18 +30,19 @@ type weighted struct {
 //	            pace ≤ Σ reduce trees
 //
 // where committed is the bytes already bound for a link for each byte of work.
-// Trees are added as the prices of the links make them attractive.
+// Trees are added, each edge with its cheapest path, as the prices of the links make them attractive.
 type packProgram struct {
 	graph      *jobGraph
 	lp         *simplex.Problem
 	trees      []half // by column
 	heightCost float64
+	paths      []via // by edge: the cheapest at the present prices
 }
 
 // newPackProgram starts from the warm trees that the graph still holds.
 // committed is by row of the graph's limits, or nil.
 func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
-	p := &packProgram{graph: g, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
+	p := &packProgram{graph: g, paths: make([]via, len(g.routes)), lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
 	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
 	for row, bytes := range committed {
 		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
@@ -71,15 +72,20 @@ func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) 
 func (p *packProgram) add(h half) {
 	g := p.graph
 	entries := make([]simplex.Entry, 0, g.nodes()+1)
+	cost := p.heightCost * g.height(&h, hopDelay)
 	for v := range g.nodes() {
-		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
+		r := g.routeOf(&h, v)
+		entries = g.limits.appendEntries(entries, r)
+		if h.via[v] != 0 {
+			cost += g.toll(r)
+		}
 	}
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
 	} else {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: -1})
 	}
-	p.lp.Add(-p.heightCost*g.height(&h, hopDelay), entries)
+	p.lp.Add(-cost, entries)
 	p.trees = append(p.trees, h)
 }
 
@@ -98,6 +104,10 @@ func (p *packProgram) solve(budget *simplex.Budget) []weighted {
 		p.lp.Retire(0.02)
 		improving = false
 		mix := p.mix()
+		if g := p.graph; g.hasDetours() {
+			depth := func(l int) float64 { return p.heightCost * (g.net.delay[l] + hopDelay) }
+			budget.Spend(g.cheapestPaths(g.linkCosts(nil, p.lp.Price, depth), p.paths))
+		}
 		for ph := range phases {
 			improving = p.addAttractive(ph, costs, mix, budget) || improving
 		}
@@ -112,7 +122,11 @@ func (p *packProgram) addAttractive(ph phase, costs *treeCosts, mix []weighted, 
 	p.setCosts(ph, costs)
 	n, known := p.graph.nodes(), len(p.trees)
 	try := func(h half) {
-		if costs.improve(&h) < p.worth(ph, h.root)-packGap && !slices.Contains(p.trees[known:], h) {
+		cost := costs.improve(&h)
+		for v := range n {
+			h.via[v] = p.paths[p.graph.edge(ph, v, int(h.parent[v]))]
+		}
+		if cost < p.worth(ph, h.root)-packGap && !slices.Contains(p.trees[known:], h) {
 			p.add(h)
 		}
 		budget.Spend(50 * n * n)
@@ -133,13 +147,16 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 	g := p.graph
 	for i := range costs.edge {
 		e := g.edge(ph, i/g.nodes(), i%g.nodes())
-		r := g.routes[e]
+		r := g.route(e, p.paths[e])
 		if r == nil {
 			costs.edge[i] = math.Inf(1)
 			continue
 		}
 		costs.edge[i] = g.limits.price(p.lp, r)
-		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
+		if p.paths[e] != 0 {
+			costs.edge[i] += g.toll(r)
+		}
+		costs.depth[i] = p.heightCost * g.depth(e, p.paths[e], hopDelay)
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,27 +31,43 @@ type packer struct {
 	sites mesh.SiteSet
 	ring  []mesh.Site
 
-	// The fastest mix on empty links, and the graph that it was found for.
-	graph     *jobGraph
-	fastest   []pairing
-	converged bool
+	detours []detour     // those in force
+	edges   []mesh.Route // as they are published
+	fastest solution     // on the edges' own routes and those detours
+	open    solution     // on any paths
 
 	corrected []pairing // the latest mix that allowed for backlog
 }
 
+// solution is the fastest mix on empty links, and the graph that it was found for.
+type solution struct {
+	graph     *jobGraph
+	mix       []pairing
+	converged bool
+}
+
 func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Budget) mesh.Packing {
-	g := newJobGraph(net, p.sites)
-	correct := job.Unassigned > 0 && g.nodes() > 1 && slices.Max(w.tree) > 0
-	if !p.converged || !g.resembles(p.graph) {
-		share := budget
-		if correct {
-			share /= 2
-		}
-		budget -= share
-		p.findFastest(g, &share)
-		budget += share
+	outside := mesh.Below(net.sites) &^ p.sites
+	if job.Direct || p.sites.Len() == 1 {
+		outside, p.detours = 0, nil
 	}
-	mix, rate := p.fastest, g.rateOf(p.fastest)
+	correct := job.Unassigned > 0 && p.sites.Len() > 1 && slices.Max(w.tree) > 0
+	searches := 1
+	if outside != 0 {
+		searches++
+	}
+	if correct {
+		searches++
+	}
+	g := newJobGraph(net, p.sites, p.detours, 0)
+	budget -= p.fastest.update(g, p.corrected, budget/simplex.Budget(searches))
+	p.edges = nil
+	if outside != 0 {
+		open := newJobGraph(net, p.sites, nil, outside)
+		budget -= p.open.update(open, p.fastest.mix, budget/simplex.Budget(searches-1))
+		g = p.chooseDetours(g, open)
+	}
+	mix, rate := p.fastest.mix, g.rateOf(p.fastest.mix)
 	if correct {
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
@@ -62,33 +79,68 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		Sites:   p.sites,
 		Ring:    p.ring,
 		Trees:   g.publish(mix, net.sites),
+		Edges:   p.edges,
 		Rate:    rate,
 		Latency: time.Duration(g.latencyOf(mix) * float64(time.Second)),
 	}
 }
 
+// chooseDetours takes those of the open graph's mix if they are worth a change, and otherwise drops any that are out of use.
+// It returns the graph of the fastest mix.
+func (p *packer) chooseDetours(g, open *jobGraph) *jobGraph {
+	if open.rateOf(p.open.mix) > (1+detourGain)*g.rateOf(p.fastest.mix) {
+		g = newJobGraph(g.net, p.sites, detoursOf(open, p.open.mix), 0)
+		p.fastest = solution{graph: g, mix: slices.Clone(p.open.mix)}
+	}
+	flows, detours := g.edgeFlows(p.fastest.mix)
+	slices.SortFunc(detours, func(a, b detour) int { return cmp.Or(cmp.Compare(a.edge, b.edge), cmp.Compare(a.via, b.via)) })
+	p.detours, p.edges = detours, g.publishEdges(flows)
+	return g
+}
+
+// detoursOf lists all that a mix takes.
+func detoursOf(g *jobGraph, mix []pairing) (detours []detour) {
+	seen := map[detour]bool{}
+	for i := range mix {
+		for ph := range phases {
+			h := &mix[i].halves[ph]
+			for v, path := range h.via[:g.nodes()] {
+				if d := (detour{g.edge(ph, v, int(h.parent[v])), path}); path != 0 && !seen[d] {
+					seen[d], detours = true, append(detours, d)
+				}
+			}
+		}
+	}
+	return detours
+}
+
 // resembles reports whether a mix that is best for old is as good for g.
 func (g *jobGraph) resembles(old *jobGraph) bool {
-	return slices.EqualFunc(g.routes, old.routes, slices.Equal) && slices.EqualFunc(g.limits.rowsOf, old.limits.rowsOf, slices.Equal) &&
+	return slices.Equal(g.listed, old.listed) && slices.EqualFunc(g.routes, old.routes, slices.Equal) && slices.EqualFunc(g.limits.rowsOf, old.limits.rowsOf, slices.Equal) &&
 		slices.EqualFunc(g.limits.capacity, old.limits.capacity, func(a, b float64) bool {
 			return math.Abs(a*g.limits.unit/(b*old.limits.unit)-1) < repackDrift
 		}) &&
 		slices.EqualFunc(g.delay, old.delay, func(a, b float64) bool { return math.Abs(a-b) < hopDelay/4 })
 }
 
-func (p *packer) findFastest(g *jobGraph, budget *simplex.Budget) {
-	p.graph, p.converged = g, true
-	if g.nodes() == 1 {
-		p.fastest = pairUp(g, nil)
-		return
+// update solves for a graph, unless the last is much like it, and returns the work that it took. It may start from some other trees too.
+func (s *solution) update(g *jobGraph, others []pairing, budget simplex.Budget) simplex.Budget {
+	if s.converged && g.resembles(s.graph) {
+		return 0
 	}
-	if g.nodes() > mostForSimplex {
-		p.fastest = replant(g, p.fastest)
-		p.converged = tend(g, p.fastest, nil, 1, budget)
-		return
+	left := budget
+	s.graph, s.converged = g, true
+	switch {
+	case g.nodes() == 1:
+		s.mix = pairUp(g, nil)
+	case g.large():
+		s.mix = replant(g, s.mix)
+		s.converged = tend(g, s.mix, nil, 1, &left)
+	default:
+		s.mix = pairUp(g, newPackProgram(g, nil, treesOf(s.mix, others)).solve(&left))
+		s.converged = !left.Spent()
 	}
-	p.fastest = pairUp(g, newPackProgram(g, nil, p.warmTrees()).solve(budget))
-	p.converged = !budget.Spent()
+	return budget - left
 }
 
 // queued returns the seconds for which each row is already spoken for, given
@@ -127,17 +179,17 @@ func (p *packer) findCorrected(g *jobGraph, queued []float64, bytes, rate float6
 	for row, seconds := range queued {
 		committed[row] = min(seconds, level)
 	}
-	if g.nodes() > mostForSimplex {
-		mix := slices.Clone(p.fastest)
+	if g.large() {
+		mix := slices.Clone(p.fastest.mix)
 		tend(g, mix, committed, bytes, budget)
 		return mix
 	}
 	for row, capacity := range g.limits.capacity {
 		committed[row] = committed[row] * capacity * g.limits.unit / bytes
 	}
-	mix := pairUp(g, newPackProgram(g, committed, p.warmTrees()).solve(budget))
+	mix := pairUp(g, newPackProgram(g, committed, treesOf(p.fastest.mix, p.corrected)).solve(budget))
 	if budget.Spent() { // cut short, it may be worse than what was there
-		for _, other := range [][]pairing{p.fastest, p.corrected} {
+		for _, other := range [][]pairing{p.fastest.mix, p.corrected} {
 			if g.holdsAll(other) && g.finishTime(other, queued, bytes) < g.finishTime(mix, queued, bytes) {
 				mix = other
 			}
@@ -163,11 +215,11 @@ func (g *jobGraph) holdsAll(mix []pairing) bool {
 	})
 }
 
-// warmTrees lists the distinct trees of the latest mixes.
-func (p *packer) warmTrees() []half {
+// treesOf lists the distinct trees of some mixes.
+func treesOf(mixes ...[]pairing) []half {
 	var trees []half
 	seen := make(map[half]bool)
-	for _, pair := range slices.Concat(p.fastest, p.corrected) {
+	for _, pair := range slices.Concat(mixes...) {
 		for _, h := range pair.halves {
 			if !seen[h] {
 				seen[h] = true

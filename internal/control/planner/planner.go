@@ -8,7 +8,7 @@
 // One call to Plan goes through these stages:
 //
 //	estimate.go              the table becomes a network of believed capacities, which with uplinks are the limits (limits.go)
-//	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go) and a ring (ring.go)
+//	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go), their detours (detour.go) and a ring (ring.go)
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain
 package planner
@@ -67,11 +67,11 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	rows := freshRows(table, p.config.Sites)
 	net := p.estimator.update(now, rows)
 	net.lastUp = table.LastUp()
-	work := readWork(net, rows)
+	jobs := p.jobs(rows)
+	work := readWork(net, rows, func(from, to mesh.Site) [][]mesh.Path { return p.edgePaths(jobs, from, to) })
 	p.version++
 	plan := &mesh.Plan{Controller: p.config.Controller, Version: p.version}
 
-	jobs := p.jobs(rows)
 	warm := p.packers
 	p.packers = map[mesh.SiteSet]*packer{}
 	budget := planBudget(p.config.Sites)
@@ -109,6 +109,27 @@ func (p *Planner) jobs(rows mesh.Table) []mesh.JobWork {
 		}
 	}
 	return all.Jobs
+}
+
+// edgePaths returns the paths in force between two sites, for each job of theirs that is in a step; nil for one that has none.
+// If no job is known to be, which happens as a step begins and ends, it is for each job of theirs. There is always one entry.
+func (p *Planner) edgePaths(jobs []mesh.JobWork, from, to mesh.Site) [][]mesh.Path {
+	var busy, all [][]mesh.Path
+	for _, job := range jobs {
+		if packer := p.packers[job.Sites]; packer != nil && job.Sites.Has(from) && job.Sites.Has(to) {
+			all = append(all, mesh.PathsBetween(packer.edges, from, to))
+			if job.Outstanding > 0 {
+				busy = append(busy, all[len(all)-1])
+			}
+		}
+	}
+	switch {
+	case len(busy) > 0:
+		return busy
+	case len(all) > 0:
+		return all
+	}
+	return [][]mesh.Path{nil}
 }
 
 // rings lists the plan's rings, that of the configured job sites first.

@@ -27,7 +27,7 @@ func orderRing(net *network, sites mesh.SiteSet, present []mesh.Site) []mesh.Sit
 	for _, s := range sites.Sites() {
 		from[s] = net.shortestFrom(int(s), cost)
 	}
-	hop := func(a, b mesh.Site) float64 { return from[a].cost[b] }
+	hop := func(a, b mesh.Site) float64 { return from[a].Cost[b] }
 	best := mesh.ShortRing(sites.Sites(), hop)
 	if present != nil && mesh.RingLength(present, hop) <= (1+ringGain)*mesh.RingLength(best, hop) {
 		return present

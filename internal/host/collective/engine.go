@@ -209,7 +209,7 @@ func (e *Engine) Busy() bool {
 // AddWork adds what the jobs have yet to send.
 func (e *Engine) AddWork(w *mesh.Work) {
 	for _, j := range e.jobs {
-		work := mesh.JobWork{Sites: j.set}
+		work := mesh.JobWork{Sites: j.set, Direct: !e.transport.Multipath()}
 		if s := j.step; s != nil && !s.detached {
 			work.Unassigned, work.Outstanding = s.attempt.AddWork(w)
 		}

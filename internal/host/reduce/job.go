@@ -69,7 +69,7 @@ func (j *Job) SetMembers(p mesh.Placement, weights []int) {
 	j.weights = newWeights(weights, len(j.sites))
 	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
 	j.DropResiduals()
-	j.scheduler = schedule.New(j.host.access, j.sites)
+	j.scheduler = schedule.New(j.host.access, j.sites, j.host.sender.Multipath())
 }
 
 // Weights returns those of the members.

@@ -2,6 +2,7 @@ package reduce
 
 import (
 	"math"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -24,7 +25,7 @@ const (
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
-func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
 	toll, slow := j.toll(sl), o.slowMember()
@@ -40,7 +41,7 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			if !others.Has(mesh.Site(rank)) {
 				continue
 			}
-			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
+			at, planned := j.crossing(now, arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			switch {
 			case planned:
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
@@ -75,14 +76,14 @@ func (j *Job) toll(sl *slice) float64 {
 }
 
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
-func (j *Job) crossing(ready float64, from, to int) float64 {
-	table, a, b := j.host.access.Table, j.sites[from], j.sites[to]
+func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
+	table, a, b := j.scheduler.Table(now), j.sites[from], j.sites[to]
 	l := &table[a].Links[b]
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
 	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
-	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll { // most of that is not ready, and this chunk is
+	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()

@@ -46,7 +46,7 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	out.To, out.Type, out.Owner = a.job.placement.Host(m.Group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
-		out.Topic, out.Flow = m.topic(), m.Job
+		out.Topic, out.Flow, out.Edges = m.topic(), m.Job, a.job.scheduler
 	}
 	head := m.AppendHead(out.head[:0], a.job.host.sender.Protocol(out.To))
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)

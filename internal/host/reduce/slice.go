@@ -250,7 +250,7 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
 	j.shrinkage.note(sl.size, out.size())
-	onward, down := o.divide(sl), o.chunk(kindResult, i)
+	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)

@@ -30,14 +30,13 @@ type edge struct {
 func newNetwork(table mesh.Table, sites []mesh.Site) network {
 	n := len(table)
 	w := network{ranks: len(sites), pipes: make([]pipe, n*n+2*n)}
-	out, in := func(site int) int { return n*n + site }, func(site int) int { return n*n + n + site }
 	for from, row := range table {
-		w.pipes[out(from)].capacity, w.pipes[in(from)].capacity = row.Uplink.Out, row.Uplink.In
+		w.pipes[outOf(n, from)].capacity, w.pipes[into(n, from)].capacity = row.Uplink.Out, row.Uplink.In
 		for to, l := range row.Links {
 			backlog := float64(row.Work.To[to].Total())
 			w.pipes[from*n+to] = pipe{l.Capacity, backlog, l.RTT}
-			w.pipes[out(from)].backlog += backlog
-			w.pipes[in(to)].backlog += backlog
+			w.pipes[outOf(n, from)].backlog += backlog
+			w.pipes[into(n, to)].backlog += backlog
 		}
 	}
 	for _, from := range sites {
@@ -49,21 +48,30 @@ func newNetwork(table mesh.Table, sites []mesh.Site) network {
 			if path == nil { // even if there is none: the table may be wrong, and nothing must look free
 				path = []mesh.Site{from, to}
 			}
-			e := edge{hops: len(path) - 1}
-			for i := range e.hops {
-				a, b := int(path[i]), int(path[i+1])
-				if table[a].Uplink.Out > 0 {
-					e.pipes = append(e.pipes, out(a))
-				}
-				e.pipes = append(e.pipes, a*n+b)
-				if table[b].Uplink.In > 0 {
-					e.pipes = append(e.pipes, in(b))
-				}
-			}
-			w.edges = append(w.edges, e)
+			w.edges = append(w.edges, edge{pipesOf(table, path), len(path) - 1})
 		}
 	}
 	return w
+}
+
+// Among n sites, a link's pipe is from*n + to, and these are the uplinks'.
+func outOf(n, site int) int { return n*n + site }
+func into(n, site int) int  { return n*n + n + site }
+
+// pipesOf returns those that a chain of sites passes through, in order.
+func pipesOf(table mesh.Table, path []mesh.Site) (pipes []int) {
+	n := len(table)
+	for i := 1; i < len(path); i++ {
+		a, b := int(path[i-1]), int(path[i])
+		if table[a].Uplink.Out > 0 {
+			pipes = append(pipes, outOf(n, a))
+		}
+		pipes = append(pipes, a*n+b)
+		if table[b].Uplink.In > 0 {
+			pipes = append(pipes, into(n, b))
+		}
+	}
+	return pipes
 }
 
 func (w *network) edge(from, to int) *edge { return &w.edges[from*w.ranks+to] }

@@ -59,7 +59,7 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Open
 		return s.opening
 	}
 	n, rate := len(s.sites), s.estimate(now).Rate
-	t := newTimetable(s.access.Table, s.sites)
+	t := newTimetable(s.Table(now), s.sites)
 	var choice []*Trees
 	var furthest float64
 	twoHops := math.Inf(1)

@@ -12,7 +12,7 @@ import (
 )
 
 func openingOn(table mesh.Table, sites mesh.SiteSet, hosts int) *Opening {
-	return New(&access.Client{Table: table}, sites.Sites()).Opening(time.Unix(1e9, 0), hosts, false, false)
+	return New(&access.Client{Table: table}, sites.Sites(), true).Opening(time.Unix(1e9, 0), hosts, false, false)
 }
 
 func TestInputsGoToAllOnlyWhileThatBeatsASecondHop(t *testing.T) {
@@ -55,7 +55,7 @@ func TestOnlyALargeStepOpensWithThePlansTrees(t *testing.T) {
 	trees := []mesh.Tree{{Root: 3, Reduce: chain.Reduce, Spread: chain.Spread, Weight: 1}}
 	up, now := &access.Client{Table: evenTable(4, 10e6)}, time.Unix(1e9, 0)
 	up.Plan.Offer(now, &mesh.Plan{Packings: []mesh.Packing{{Sites: mesh.Below(4), Rate: 10e6, Trees: trees}}}, 0)
-	s := New(up, mesh.Below(4).Sites())
+	s := New(up, mesh.Below(4).Sites(), true)
 	for _, large := range []bool{false, true, false} {
 		for _, got := range s.Opening(now, 1, false, large).Trees {
 			if (got.Hash == chain.Hash) != large {
@@ -70,6 +70,6 @@ func BenchmarkOpeningOfThirtyTwoSites(b *testing.B) {
 	up, now := &access.Client{Table: evenTable(32, 10e6)}, time.Unix(1e9, 0)
 	up.Plan.Offer(now, plan, 0)
 	for b.Loop() {
-		New(up, mesh.Below(32).Sites()).Opening(now, 1, false, false)
+		New(up, mesh.Below(32).Sites(), true).Opening(now, 1, false, false)
 	}
 }

@@ -32,7 +32,7 @@ func (s *Scheduler) NextRooted(now time.Time, flow Flow, root int) *Trees {
 	}
 	if now.Sub(mix.made) >= reviseEvery {
 		// With one tree in place of two, the links move twice the bytes.
-		mix.made, mix.byRoot = now, packRooted(s.access.Table, s.sites, flow, 2*s.estimate(now).Rate)
+		mix.made, mix.byRoot = now, packRooted(s.Table(now), s.sites, flow, 2*s.estimate(now).Rate)
 	}
 	_, mix.turn[root] = math.Modf(mix.turn[root] + math.Phi)
 	trees := mix.byRoot[root]

@@ -2,7 +2,7 @@
 //
 // It deals slices to the controller's mix of trees (chooser.go), or with no live
 // controller to a mix of its own (improvise.go). Other operations have mixes of their own (rooted.go).
-// It also orders rings (order.go),
+// An edge of any of them may take detours (edges.go). It also orders rings (order.go),
 // and says how a step is to begin (opening.go).
 //
 // It is a state machine, and not safe for concurrent use.
@@ -21,22 +21,29 @@ const reviseEvery = 100 * time.Millisecond
 
 // Scheduler serves one job, for as long as its sites stay the same.
 type Scheduler struct {
-	access  *access.Client // for the table and the plan
-	sites   []mesh.Site    // by rank
-	set     mesh.SiteSet
-	chooser chooser
-	rooted  map[Flow]*rootedMix
+	access    *access.Client // for the table and the plan
+	sites     []mesh.Site    // by rank
+	set       mesh.SiteSet
+	multipath bool
+	chooser   chooser
+	rooted    map[Flow]*rootedMix
 
 	guess, mix          *mesh.Packing
 	guessed, improvised time.Time
 	opening             *Opening
 	openedLarge         bool
 	opened              time.Time
+
+	edges   []mesh.Route // as improvised
+	edgesAt time.Time
+	table   mesh.Table // with some edges, and as of a bulletin
+	tableOf *mesh.Route
+	tableAt time.Time
 }
 
-// New returns the scheduler of these sites, which are ascending.
-func New(up *access.Client, sites []mesh.Site) *Scheduler {
-	return &Scheduler{access: up, sites: sites, set: mesh.SetOf(sites...), rooted: map[Flow]*rootedMix{}}
+// New returns the scheduler of these sites, which are ascending. Without multipath, its edges take no detours for speed.
+func New(up *access.Client, sites []mesh.Site, multipath bool) *Scheduler {
+	return &Scheduler{access: up, sites: sites, multipath: multipath, set: mesh.SetOf(sites...), rooted: map[Flow]*rootedMix{}}
 }
 
 // planned returns the last plan's packing, or nil if that has no trees for these sites.
@@ -70,7 +77,7 @@ func (s *Scheduler) Next(now time.Time, starsUp bool) *Trees {
 	k := s.planned()
 	if k == nil || !s.access.Plan.Live(now) {
 		if now.Sub(s.improvised) >= reviseEvery {
-			s.mix, s.improvised = improvise(s.estimate(now), s.access.Table), now
+			s.mix, s.improvised = improvise(s.estimate(now), s.Table(now)), now
 		}
 		k = s.mix
 	}

@@ -32,7 +32,7 @@ func (t *Transport) choose(now time.Time, r *ways.Route, q *queue) ways.Way {
 		relay, _ := m.peer.ways.Open(p, m.Class, nil)
 		return relay == nil
 	}
-	if !m.hurried() && m.followsPlan(r) && !slices.ContainsFunc(r.Planned, closed) {
+	if planned := t.plannedPaths(now, r, m); !m.hurried() && len(planned) > 0 && !slices.ContainsFunc(planned, closed) {
 		return ways.Way{}
 	}
 	if w, room := m.peer.ways.Surest(r, m.Class); (m.hurried() && m.fits(w.Path)) || (w.Path.AskWindow(now, m.Class) && room) {
@@ -44,9 +44,16 @@ func (t *Transport) choose(now time.Time, r *ways.Route, q *queue) ways.Way {
 // hurried reports whether a message goes without waiting for credit or a window.
 func (m *Message) hurried() bool { return m.failures >= distrustAfter || m.Class == wire.Control }
 
-// followsPlan reports whether a message keeps to a route's planned paths. The plan knows nothing of sites to avoid.
-func (m *Message) followsPlan(r *ways.Route) bool {
-	return m.Mode == Planned && len(r.Planned) > 0 && m.Avoid == 0
+// plannedPaths returns those that a message keeps to, if any. The plan knows nothing of sites to avoid.
+func (t *Transport) plannedPaths(now time.Time, r *ways.Route, m *Message) []*ways.Path {
+	switch {
+	case m.Avoid != 0:
+	case m.Mode == Planned && len(r.Planned) > 0:
+		return r.Planned
+	case m.Edges != nil:
+		return t.atlas.Edge(now, r, m.Edges)
+	}
+	return nil
 }
 
 // choosePath chooses among the ways that are not lost, as the plan and the table advise.
@@ -57,8 +64,9 @@ func (t *Transport) choosePath(now time.Time, r *ways.Route, q *queue) (*ways.Pa
 		return bypass, t.room(now, bypass, m)
 	case m.hurried():
 		return t.chooseInHaste(r, m)
-	case m.followsPlan(r):
-		return t.choosePlanned(now, r, q)
+	}
+	if planned := t.plannedPaths(now, r, m); len(planned) > 0 {
+		return t.choosePlanned(now, r, planned, q)
 	}
 	if m.Mode != Direct && r.Shortest.Jammed() {
 		if p, relay := t.chooseDetour(now, r, q); relay != nil {
@@ -136,17 +144,17 @@ func (t *Transport) room(now time.Time, p *ways.Path, m *Message) *access.Relay 
 // choosePlanned shares a queue among the planned paths by weight, as far as they
 // have room. The last messages of a burst, and resends, go only where they
 // arrive no later than by waiting for the quickest path.
-func (t *Transport) choosePlanned(now time.Time, r *ways.Route, q *queue) (best *ways.Path, first *access.Relay) {
+func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.Path, q *queue) (best *ways.Path, first *access.Relay) {
 	m := q.messages[0]
-	quickest, rate := r.Planned[0], 0.0
-	for _, p := range r.Planned {
+	quickest, rate := planned[0], 0.0
+	for _, p := range planned {
 		if quickest == m.avoidPath || (p != m.avoidPath && p.Delay < quickest.Delay) {
 			quickest = p
 		}
 		rate += p.Rate
 	}
 	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
-	for _, p := range r.Planned {
+	for _, p := range planned {
 		if (p != quickest && (p.Delay > latest || p.Jammed() || p == m.avoidPath)) || (best != nil && p.Pass >= best.Pass) {
 			continue
 		}

@@ -64,14 +64,13 @@ func (t *Transport) throttle(now time.Time, o *outbox, q *queue) (ways.Way, Hold
 	if w.Relay != nil {
 		return w, NotHeld
 	}
-	return w, m.heldOn(now, r)
+	return w, m.heldOn(now, r.Shortest, t.plannedPaths(now, r, m))
 }
 
 // heldOn returns what holds a message on the path that it would take first, when no path has room.
-func (m *Message) heldOn(now time.Time, r *ways.Route) Hold {
-	p := r.Shortest
-	if m.followsPlan(r) {
-		p = r.Planned[0]
+func (m *Message) heldOn(now time.Time, p *ways.Path, planned []*ways.Path) Hold {
+	if len(planned) > 0 {
+		p = planned[0]
 	}
 	switch {
 	case p.Paced(now, m.Class):

@@ -55,7 +55,7 @@ const (
 	// Planned follows the controller's routes.
 	Planned Mode = iota
 	// Edge goes direct, as the controller planned for it to, unless the link
-	// has fallen far behind.
+	// has fallen far behind. But see Message.Edges.
 	Edge
 	// Direct takes the shortest working path.
 	Direct
@@ -88,6 +88,8 @@ type Message struct {
 	Topic uint64
 	// Flow, if not 0, is shared by chunks that together are sure of a part of their queue, whatever the others' priorities: see queue.go.
 	Flow uint64
+	// Edges, if set, may give the chunk paths of its job's own. It takes them in any mode, unless it is Planned and the controller has routes for it.
+	Edges ways.Edges
 
 	done      bool
 	sent      bool
@@ -260,7 +262,7 @@ func (t *Transport) Send(now time.Time, m *Message) {
 		m.peer.notices++
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
-		m.Mode = Direct
+		m.Mode, m.Edges = Direct, nil
 	}
 	t.enqueue(now, m)
 }

@@ -43,15 +43,15 @@ type Path struct {
 	used  time.Time
 
 	// From the table and the plan.
-	RTT      time.Duration // with no queues
-	Delay    time.Duration // one way, with the present queues
-	Held     time.Duration // the part of that delay which every other path would have too
-	Backlog  time.Duration // to send what endpoints already have for its links
-	Capacity float64       // of its narrowest link
-	Back     float64       // and of the narrowest in the other direction
-	Share    float64       // the least that a link has for each pair of sites that needs it
-	Rate     float64       // this host's part of the planned rate, or else of the capacity
-	planned  float64       // the last planned rate
+	RTT      time.Duration     // with no queues
+	Delay    time.Duration     // one way, with the present queues
+	Held     time.Duration     // the part of that delay which every other path would have too
+	Backlog  time.Duration     // to send what endpoints already have for its links
+	Capacity float64           // of its narrowest link
+	Back     float64           // and of the narrowest in the other direction
+	Share    float64           // the least that a link has for each pair of sites that needs it
+	Rate     float64           // this host's part of the planned rate, or else of the capacity
+	planned  [purposes]float64 // the last planned rates
 
 	Flights  fifo.Queue[Departure] // in order of sending, but for those given more time; some have landed
 	inFlight int
@@ -62,6 +62,15 @@ type Path struct {
 	smooth   time.Duration // round trip from sending to acknowledgement
 	jitter   time.Duration
 }
+
+// purpose is what a path has been planned for.
+type purpose int
+
+const (
+	forStreams purpose = iota
+	forTrees
+	purposes
+)
 
 // Departure names a flight, for its sender to time.
 type Departure struct {
@@ -110,12 +119,12 @@ func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 	p.Rate = p.Capacity / float64(2*hosts)
 }
 
-func (p *Path) setRate(rate float64) {
+func (p *Path) setRate(rate float64, use purpose) {
 	p.Rate = rate
-	if rate > 1.5*p.planned {
+	if rate > 1.5*p.planned[use] {
 		p.window = max(p.window, p.firstWindow())
 	}
-	p.planned = rate
+	p.planned[use] = rate
 }
 
 func (p *Path) firstWindow() float64 {

@@ -26,9 +26,22 @@ type Route struct {
 	Planned  []*Path // the plan's working paths
 	Detours  []*Path // working paths through one other site
 
+	edges      []edge  // of the jobs that have asked since it was brought up to date
 	pass       float64 // the weighted round robin's clock
 	mostRelays int     // that the site's row has listed
 	stale      bool
+}
+
+// Edges gives the paths of the edges of one job's trees.
+type Edges interface {
+	// PathsOf returns nil for an edge that takes its own link.
+	PathsOf(now time.Time, from, to mesh.Site) []mesh.Path
+}
+
+// edge is one job's working paths to a site.
+type edge struct {
+	job   Edges
+	paths []*Path
 }
 
 // Charge counts bytes against a planned path's turn.
@@ -81,6 +94,8 @@ func (a *Atlas) Route(now time.Time, to mesh.Site) *Route {
 		return r
 	}
 	r.stale, r.Shortest, r.Planned, r.Detours = false, nil, r.Planned[:0], r.Detours[:0]
+	clear(r.edges)
+	r.edges = r.edges[:0]
 	if len(r.Paths) > maxPaths {
 		r.Paths = slices.DeleteFunc(r.Paths, func(p *Path) bool { return p.Flights.Len() == 0 && now.Sub(p.used) > time.Minute })
 	}
@@ -103,15 +118,31 @@ func (a *Atlas) Route(now time.Time, to mesh.Site) *Route {
 	if a.multipath {
 		r.avoidCrawl()
 	}
-	for _, planned := range a.plannedPaths(to) {
-		sites := append(append([]mesh.Site{self}, planned.Via...), to)
-		if planned.Rate > 0 && a.Working(sites) {
-			p := a.pathOf(r, sites)
-			p.setRate(planned.Rate / float64(a.hosts))
-			r.Planned = append(r.Planned, p)
-		}
+	if plan := a.access.Plan.Plan; plan != nil {
+		r.Planned = a.resolve(r, r.Planned, mesh.PathsBetween(plan.Routes, self, to), forStreams)
 	}
 	return r
+}
+
+// Edge returns a job's working paths along a route that is up to date; none if its edge takes its own link.
+func (a *Atlas) Edge(now time.Time, r *Route, job Edges) []*Path {
+	i := slices.IndexFunc(r.edges, func(e edge) bool { return e.job == job })
+	if i < 0 {
+		i, r.edges = len(r.edges), append(r.edges, edge{job, a.resolve(r, nil, job.PathsOf(now, a.self, r.To), forTrees)})
+	}
+	return r.edges[i].paths
+}
+
+// resolve appends those of some planned paths that work, and gives each this host's part of its rate.
+func (a *Atlas) resolve(r *Route, paths []*Path, planned []mesh.Path, use purpose) []*Path {
+	for _, plan := range planned {
+		if sites := plan.Sites(a.self, r.To); plan.Rate > 0 && a.Working(sites) {
+			p := a.pathOf(r, sites)
+			p.setRate(plan.Rate/float64(a.hosts), use)
+			paths = append(paths, p)
+		}
+	}
+	return paths
 }
 
 // avoidCrawl lets a far wider detour stand in for a shortest path that crawls. Control messages and acknowledgements
@@ -126,17 +157,6 @@ func (r *Route) avoidCrawl() {
 			r.Shortest = p
 		}
 	}
-}
-
-func (a *Atlas) plannedPaths(to mesh.Site) []mesh.Path {
-	if plan := a.access.Plan.Plan; plan != nil {
-		for _, r := range plan.Routes {
-			if r.From == a.self && r.To == to {
-				return r.Paths
-			}
-		}
-	}
-	return nil
 }
 
 // Working reports whether every link of a chain of sites is up.

@@ -128,7 +128,7 @@ func (w *Work) Add(other Work) {
 func (w Work) AtRest() Work {
 	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions, Statuses: w.Statuses, Soon: w.Soon}
 	for _, j := range w.Jobs {
-		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
+		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites, Direct: j.Direct})
 	}
 	return rest
 }
@@ -146,6 +146,7 @@ func (w *Work) AddJob(j JobWork) {
 	}
 	w.Jobs[i].Unassigned += j.Unassigned
 	w.Jobs[i].Outstanding += j.Outstanding
+	w.Jobs[i].Direct = w.Jobs[i].Direct || j.Direct
 }
 
 // AddMotion adds one job's count to w, if there is room.

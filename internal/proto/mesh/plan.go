@@ -9,14 +9,14 @@ import (
 type Plan struct {
 	Controller uint64 // the author's start time; of two live authors the later wins
 	Version    uint64
-	Routes     []Route   // only for pairs with work now or lately
+	Routes     []Route   // of streams and rings; only for pairs with work now or lately
 	Packings   []Packing `most:"255"` // one for each set of sites that a job spans
 
 	// Sealed is the encoding that the plan arrived in; nil at its author.
 	Sealed []byte `wire:"-"`
 }
 
-// Route splits one site pair's streams and routed collective edges over paths.
+// Route splits what one site sends another over paths.
 type Route struct {
 	From, To Site
 	Paths    []Path `most:"255"`
@@ -27,11 +27,24 @@ func (r *Route) Valid() bool {
 	return !slices.ContainsFunc(r.Paths, func(p Path) bool { return SetOf(p.Via...).With(r.From).With(r.To).Len() != len(p.Via)+2 })
 }
 
+// PathsBetween returns those that some routes list for a pair of sites, or nil.
+func PathsBetween(routes []Route, from, to Site) []Path {
+	for _, r := range routes {
+		if r.From == from && r.To == to {
+			return r.Paths
+		}
+	}
+	return nil
+}
+
 // Path is one way to a route's destination.
 type Path struct {
 	Via  []Site  // the sites between; empty for the direct link
 	Rate float64 // planned; a path's weight is its share of the route's sum
 }
+
+// Sites returns a path of a route with both its ends.
+func (p Path) Sites(from, to Site) []Site { return slices.Concat([]Site{from}, p.Via, []Site{to}) }
 
 // Packing says how to all-reduce among one set of sites.
 type Packing struct {
@@ -40,13 +53,17 @@ type Packing struct {
 	Trees   []Tree        // the mix for slices not yet assigned
 	Rate    float64       // gradient bytes a second that the links allow
 	Latency time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
+	// Edges has the paths of those edges of trees that pass through sites outside the packing. Any other takes its own link.
+	Edges []Route `most:"255"`
 }
 
-// Valid reports whether the ring, if there is one, and every tree span the sites. It implements wire.Limited.
+// Valid reports whether the ring, if there is one, and every tree span the sites, and every edge joins two of them.
+// It implements wire.Limited.
 func (k *Packing) Valid() bool {
 	ring := len(k.Ring) == 0 || (len(k.Ring) == k.Sites.Len() && SetOf(k.Ring...) == k.Sites)
 	partial := func(t Tree) bool { return !Spans(t.Reduce, t.Root, k.Sites) || !Spans(t.Spread, t.Root, k.Sites) }
-	return k.Sites != 0 && ring && !slices.ContainsFunc(k.Trees, partial)
+	stray := func(r Route) bool { return r.From == r.To || !k.Sites.Has(r.From) || !k.Sites.Has(r.To) }
+	return k.Sites != 0 && ring && !slices.ContainsFunc(k.Edges, stray) && !slices.ContainsFunc(k.Trees, partial)
 }
 
 // Tree is the way of one slice: summed up to a root, then spread back down.

@@ -154,7 +154,7 @@ func (w *Work) Valid() bool {
 type Backlog struct {
 	Stream uint64 `wire:"amount"` // plain streams
 	Routed uint64 `wire:"amount"` // collective edges that follow the plan's routes: rings, reproducible sums
-	Tree   uint64 `wire:"amount"` // edges of planned trees, which go direct; includes sums not yet ready
+	Tree   uint64 `wire:"amount"` // edges of planned trees, which take their own link or their packing's paths; includes sums not yet ready
 }
 
 // JobWork describes the jobs that span one set of sites. It is reported by the
@@ -163,6 +163,7 @@ type JobWork struct {
 	Sites       SiteSet
 	Unassigned  uint64 `wire:"amount"` // gradient bytes that have no tree yet
 	Outstanding uint64 `wire:"amount"` // gradient bytes that have no result yet
+	Direct      bool   // one of the jobs takes no detours for speed
 }
 
 // Defects is a set of things, besides loss, that a link does to packets.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -103,7 +102,7 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := a.partOfSite(now) * rate * ((2*latency + lookahead).Seconds() + ways.X("LOOK", 0))
+		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free

@@ -155,7 +155,7 @@ func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.
 	}
 	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
 	for _, p := range planned {
-		if (p != quickest && (p.Delay > latest || p.Jammed() || p == m.avoidPath)) || (best != nil && p.Pass >= best.Pass) || p.Early(now) {
+		if (p != quickest && (p.Delay > latest || p.Jammed() || p == m.avoidPath)) || (best != nil && p.Pass >= best.Pass) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

@@ -2,9 +2,6 @@ package ways
 
 import (
 	"math"
-	"os"
-	"strconv"
-	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -60,7 +57,6 @@ type Path struct {
 	inFlight int
 	window   float64
 	limited  time.Time // when the window last held a message back
-	due      time.Time
 	cut      time.Time
 	paces    [wire.Classes]pace
 	smooth   time.Duration // round trip from sending to acknowledgement
@@ -86,11 +82,6 @@ type Departure struct {
 func (p *Path) Depart(now time.Time, number uint64, class wire.Class, size int) (paced bool) {
 	p.Flights.Push(Departure{number, now})
 	if class != wire.Control {
-		rate := X("GAIN", 1.25) * p.window / (p.RTT + access.QueueTime + 2*transitWait).Seconds()
-		if p.due.Before(now.Add(-20 * time.Millisecond)) {
-			p.due = now.Add(-20 * time.Millisecond)
-		}
-		p.due = p.due.Add(Seconds(float64(size) / max(rate, 1)))
 		p.inFlight, p.bytes, p.used = p.inFlight+size, p.bytes+uint64(size), now
 	}
 	return p.paces[class].spend(now, size)
@@ -143,7 +134,7 @@ func (p *Path) firstWindow() float64 {
 	case 2:
 		return maxWindow // credit is enough, until something bounces
 	}
-	return max(X("FW", 1)*p.Rate*(p.RTT+access.QueueTime+2*transitWait).Seconds(), MinWindow)
+	return max(p.Rate*(p.RTT+access.QueueTime+2*transitWait).Seconds(), MinWindow)
 }
 
 // Jammed reports whether the path's queues are so long that it holds up more than it carries.
@@ -191,7 +182,7 @@ func (p *Path) Delivered(now time.Time, size int, rtt, wait time.Duration) {
 	p.smooth += (rtt - p.smooth) / 8
 
 	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
-	perRoundTrip := (p.Rate*transitWait.Seconds()*X("TW", 1) - queued) / 2
+	perRoundTrip := (p.Rate*transitWait.Seconds() - queued) / 2
 	if wait < CalmWait {
 		perRoundTrip = max(perRoundTrip, p.window/2)
 	}
@@ -226,21 +217,3 @@ func (p *Path) Timeout(class wire.Class, size int) time.Duration {
 
 // Seconds converts a time that has been reckoned from a rate, and so may be endless.
 func Seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }
-
-func (p *Path) Early(now time.Time) bool {
-	return len(p.Sites) > 2 && now.Before(p.due) && X("PACE", 0) > 0
-}
-
-var xs sync.Map
-
-func X(name string, d float64) float64 {
-	if v, ok := xs.Load(name); ok {
-		return v.(float64)
-	}
-	v, err := strconv.ParseFloat(os.Getenv(name), 64)
-	if err != nil {
-		v = d
-	}
-	xs.Store(name, v)
-	return v
-}

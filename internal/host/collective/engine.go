@@ -6,8 +6,8 @@
 // results it votes, and package commit decides the step (job.go). A job that has closed still tells its outcomes (debt.go).
 //
 // An elastic job's members change (elastic.go), and its open step is then run again
-// (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
-// catchup.go), and replays the steps that it missed (replay.go).
+// (rerun.go). A site that comes back fetches what the members keep for it (package
+// catchup), and replays the steps that it missed (replay.go, grace.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package collective
@@ -18,12 +18,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit/elastic"
 	"github.com/braid-net/braid/internal/host/reduce"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/trace"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -38,6 +40,9 @@ const maxClosed = 16
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
+	// Trace, if set, keeps the steps.
+	Trace *trace.Recorder
+
 	*reduce.Host
 
 	transport    *transport.Transport
@@ -56,7 +61,7 @@ type Engine struct {
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: catchup.LeastResults}
 	e.Host = reduce.NewHost(t, t.Access, &e.names)
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
@@ -182,7 +187,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 
 // disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
 func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
-	answer := elastic.Disown(msg, c.transport.Protocol(to))
+	answer := elastic.Disown(msg)
 	if answer != nil {
 		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/catchup"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/fixed"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -21,12 +22,12 @@ type Step struct {
 	view    uint64
 	number  uint64
 	members mesh.SiteSet
-	replay  replay          // if it has already committed, without this site
+	replay  *catchup.Replay // if it has already committed, without this site
 	attempt *reduce.Attempt // the latest
 	groups  map[uint32][]*Op
 	ops     []*Op
 
-	labels, replayedLabels commit.Labels // the caller's, and in a replay the members'
+	labels commit.Labels
 
 	sealed, voted bool
 	watched       bool // this host's caller waits for a result before the commit
@@ -45,7 +46,7 @@ type Step struct {
 	observed  bool         // some operation has been: see Op.Observe
 	roots     mesh.SiteSet // of an elastic job's broadcasts
 	unserved  bool         // it is not yet known whether it is a replay: see grace.go
-	comparing bool         // a replay that is sealed waits: see founders.go
+	comparing bool         // a replay that is sealed waits: see foundersAgree
 	spoilt    bool         // the founders differ, so this host must not vote
 }
 
@@ -260,7 +261,7 @@ func (s *Step) advance(now time.Time) {
 		s.copyResults()
 	}
 	if digest, done := s.attempt.Done(); done && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
-		s.voted = true
+		s.voted, s.stopwatch.voted = true, now
 		s.stopwatch.endWait(now, mesh.Awaited{})
 		s.job.ledger.Vote(now, s.number, commit.Digest(digest), s.labels)
 	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
@@ -293,6 +294,7 @@ func (s *Step) end(outcome commit.Outcome) {
 	j := s.job
 	s.StopTiming(j.now)
 	s.decided, s.outcome, j.step = true, outcome, nil
+	j.record(s)
 	s.Detach()
 	if outcome.Committed {
 		s.attempt.Commit()
@@ -303,7 +305,7 @@ func (s *Step) end(outcome commit.Outcome) {
 		}
 	}
 	if j.elastic != nil {
-		j.elastic.noteFounders(s)
+		j.elastic.StepEnded(outcome, s.members)
 	}
 	s.copies = nil
 	j.Notify()

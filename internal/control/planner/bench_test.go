@@ -12,16 +12,19 @@ import (
 // BenchmarkPlan times plans on full meshes whose readings never stand still.
 func BenchmarkPlan(b *testing.B) {
 	for _, sites := range []int{6, 12, 32} {
-		for _, load := range []string{"cold", "idle", "trees", "everything"} {
+		for _, load := range []string{"cold", "idle", "trees", "everything", "pair", "half"} {
 			b.Run(fmt.Sprintf("%d/%s", sites, load), func(b *testing.B) {
 				rng := rand.New(rand.NewPCG(1, 1))
 				truth, config := fullMesh(rng, sites), Config{Sites: sites, JobSites: mesh.Below(sites)}
+				if members := map[string]int{"pair": 2, "half": sites / 2}[load]; members > 0 { // the other sites only relay
+					config.JobSites = mesh.Below(members)
+				}
 				planner, now, worst := New(config), epoch, time.Duration(0)
 				for b.Loop() {
 					table := cloneTable(truth)
 					eachLink(table, func(from, to int, link *mesh.Link) {
 						link.Capacity = noisy(rng, link.Capacity, 0.1)
-						if load == "trees" || load == "everything" {
+						if load != "cold" && load != "idle" && config.JobSites.Has(mesh.Site(max(from, to))) {
 							table[from].Work.To[to].Tree = uint64(noisy(rng, link.Capacity*0.4, 0.5))
 							table[0].Work.Jobs = []mesh.JobWork{{Sites: config.JobSites, Unassigned: 3e9, Outstanding: 3e9}}
 						}

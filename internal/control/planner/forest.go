@@ -238,7 +238,7 @@ func (t *tender) findPaths(scale float64) int {
 	g := t.graph
 	depth := func(l int) float64 { return forestHeightCost * (g.net.delay[l] + forestHopDelay + g.sending(l)) }
 	t.costs = g.linkCosts(t.costs, func(row int) float64 { return t.price[row] * scale }, depth)
-	return g.cheapestPaths(t.costs, t.paths) + 15*len(t.costs) + 150*len(t.paths)
+	return g.cheapestPaths(t.costs, t.paths) + 15*len(t.costs) + 350*len(t.paths)
 }
 
 // priceOn returns the price of one more edge on a path.

@@ -138,7 +138,11 @@ func positive(x float64) bool { return x > 0 && !math.IsInf(x, 1) }
 func checkPlan(t testing.TB, config Config, table mesh.Table, plan *mesh.Plan) {
 	t.Helper()
 	rows := freshRows(table, config.Sites)
-	for _, r := range plan.Routes {
+	routes := slices.Clone(plan.Routes)
+	for _, k := range plan.Packings {
+		routes = append(routes, k.Edges...)
+	}
+	for _, r := range routes {
 		if len(r.Paths) == 0 || len(r.Paths) > maxPaths {
 			t.Fatalf("route has %d paths", len(r.Paths))
 		}
@@ -158,7 +162,7 @@ func checkPlan(t testing.TB, config Config, table mesh.Table, plan *mesh.Plan) {
 		t.Fatal("no packing for the job sites")
 	}
 	for _, p := range plan.Packings {
-		if len(p.Ring) != p.Sites.Len() || mesh.SetOf(p.Ring...) != p.Sites || !positive(p.Rate) || p.Latency < 0 {
+		if len(p.Ring) != p.Sites.Len() || mesh.SetOf(p.Ring...) != p.Sites || !positive(p.Rate) || p.Latency < 0 || !p.Valid() {
 			t.Fatalf("bad packing %+v", p)
 		}
 		total := 0.0

@@ -192,7 +192,7 @@ func TestRingIsNearTheBestOfAllOrders(t *testing.T) {
 	t.Logf("mean %.3f of the best", mean)
 }
 
-func TestTreesUseRelayedEdgesOnlyToConnect(t *testing.T) {
+func TestASlowLinkAddsToARelayedEdge(t *testing.T) {
 	table := newTable(4) // a chain: 0 1 2 3, and 2 has no hosts
 	for s := range 3 {
 		connect(table, s, s+1, 1, 50)
@@ -200,14 +200,12 @@ func TestTreesUseRelayedEdgesOnlyToConnect(t *testing.T) {
 	h := newHarness(t, 4, mesh.SetOf(0, 1, 3))
 	table[1].Work.To[3].Tree = 1e9
 	plan := h.run(table, 0)
-	if rate := plan.Packings[0].Rate / gigabit; math.Abs(rate-1) > 0.01 || pathsOf(plan, 1, 3) == nil {
-		t.Errorf("%.2f Gbit/s, routes %v", rate, plan.Routes)
+	if rate := plan.Packings[0].Rate / gigabit; math.Abs(rate-1) > 0.01 || mesh.PathsBetween(plan.Packings[0].Edges, 1, 3) == nil {
+		t.Errorf("%.2f Gbit/s, edges %v", rate, plan.Packings[0].Edges)
 	}
 	connect(table, 0, 3, 0.1, 50)
-	for edge := range treeLoad(h.run(table, 0).Packings[0].Trees, 1) {
-		if !table[edge[0]].Links[edge[1]].Up {
-			t.Errorf("edge %v is not a link", edge)
-		}
+	if rate := carriedRate(table, h.run(table, 0).Packings[0]) / gigabit; rate < 1.04 {
+		t.Errorf("with one link more, %.2f Gbit/s", rate)
 	}
 }
 

@@ -145,7 +145,7 @@ func improviseEdges(table mesh.Table, sites []mesh.Site) []mesh.Route {
 		}
 	}
 	for i := range edges {
-		edges[i].Paths = slices.DeleteFunc(edges[i].Paths, func(p mesh.Path) bool { return p.Rate < leastDetour*widths[i] })
+		edges[i].Paths = slices.DeleteFunc(edges[i].Paths, func(p mesh.Path) bool { return p.Rate <= leastDetour*widths[i] })
 	}
 	return slices.DeleteFunc(edges, func(e mesh.Route) bool {
 		return !slices.ContainsFunc(e.Paths, func(p mesh.Path) bool { return len(p.Via) > 0 })

@@ -248,6 +248,9 @@ func (o *sender) wasteful() bool {
 }
 
 func (s *Stream) addChunk(size int) *chunk {
+	if size > wire.SmallFrame { // later writes may fill it
+		size = wire.ChunkSize
+	}
 	c := &chunk{stream: s, buffer: wire.Alloc(size), offset: s.out.written}
 	s.mux.send.memory += cap(c.buffer.B)
 	s.out.chunks.Push(c)

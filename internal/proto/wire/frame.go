@@ -6,6 +6,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	// is 40 packets of 1,500 bytes, and with parity still one offloaded write.
 	ChunkSize = 56 << 10
 
-	smallBuffer = 2 << 10
-	largeBuffer = MaxFrame + 256 // room for a lane to pad its last shard
+	// SmallFrame is the size of the smallest buffer.
+	SmallFrame = 2 << 10
+	// The others have padRoom to spare, for a lane to pad its last shard.
+	padRoom = 256
 )
 
 // ErrMalformed is returned for input that does not decode.
@@ -114,18 +117,23 @@ type Frame struct {
 	lent           int   // the bytes that are not in B
 }
 
+// Credit counts bytes, and queues count buffers. So no buffer but the smallest is much over half as large again as its frame.
 var (
-	smallPool = sync.Pool{New: func() any { return &Frame{B: make([]byte, smallBuffer)} }}
-	largePool = sync.Pool{New: func() any { return &Frame{B: make([]byte, largeBuffer)} }}
+	bufferSizes = [...]int{SmallFrame, 3<<10 + padRoom, 4<<10 + padRoom, 6<<10 + padRoom, 8<<10 + padRoom, 12<<10 + padRoom,
+		16<<10 + padRoom, 24<<10 + padRoom, 32<<10 + padRoom, 44<<10 + padRoom, MaxFrame + padRoom}
+	pools [len(bufferSizes)]sync.Pool
 )
 
 // Alloc returns a buffer of n bytes with arbitrary contents.
 func Alloc(n int) *Frame {
-	pool := &largePool
-	if n <= smallBuffer {
-		pool = &smallPool
+	size := 0
+	for n > SmallFrame && size < len(bufferSizes)-1 && n+padRoom > bufferSizes[size] {
+		size++
 	}
-	f := pool.Get().(*Frame)
+	f, _ := pools[size].Get().(*Frame)
+	if f == nil {
+		f = &Frame{B: make([]byte, bufferSizes[size])}
+	}
 	*f = Frame{B: f.B[:n]}
 	return f
 }
@@ -140,12 +148,11 @@ func (f *Frame) Release() {
 	case f == nil:
 	case f.pooled:
 		panic("wire: a frame was released twice") // two owners of one buffer would corrupt each other's data
-	case cap(f.B) == smallBuffer:
-		f.pooled = true
-		smallPool.Put(f)
-	case cap(f.B) == largeBuffer:
-		f.pooled = true
-		largePool.Put(f)
+	default:
+		if size := slices.Index(bufferSizes[:], cap(f.B)); size >= 0 {
+			f.pooled = true
+			pools[size].Put(f)
+		}
 	}
 }
 

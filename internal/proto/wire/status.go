@@ -32,7 +32,7 @@ func (s *Status) Valid() bool { return len(*s) <= mesh.MaxSites }
 
 // Frame encodes the status, and allocates nothing.
 func (s *Status) Frame() *Frame {
-	f := New(Header{Kind: KindStatus}, smallBuffer-fixedHeader)
+	f := New(Header{Kind: KindStatus}, SmallFrame-fixedHeader)
 	f.B = messageOf[Status]().append(f.B, onWire, unsafe.Pointer(s))
 	return f
 }

@@ -9,8 +9,9 @@ import (
 
 const (
 	// A packet is lost once a later one has arrived; but for reorderMemory after
-	// the link has reordered any, once one sent reorderTime later has.
-	reorderTime   = 15 * time.Millisecond
+	// the link has reordered any, once one has that was sent later by more than any has lately been overtaken.
+	// That wait is at least leastReorder, and beyond that never more than a round trip, which is what a repair takes.
+	leastReorder  = 15 * time.Millisecond
 	reorderMemory = 2 * time.Second
 	// packetLife is longer than any queue holds a packet.
 	packetLife = 10 * time.Second
@@ -114,11 +115,14 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	}
 	overtaken := newest.at
 	if s.now-s.reordered < reorderMemory {
-		overtaken -= reorderTime
+		overtaken -= max(min(a.lateBy*5/4, s.rate.RTT()), leastReorder)
 	}
-	for i := range int(a.newest-s.first) + 1 {
-		if p := s.sent.At(i); !p.resolved && (a.has(s.first+uint64(i)) || p.at <= overtaken) {
-			s.resolve(p, a.has(s.first+uint64(i)))
+	for n, word := s.first, a.word(s.first); n <= a.newest; n++ {
+		if n%64 == 0 {
+			word = a.word(n)
+		}
+		if p, arrived := s.sent.At(int(n-s.first)), word>>(n%64)&1 != 0; !p.resolved && (arrived || p.at <= overtaken) {
+			s.resolve(p, arrived)
 		}
 	}
 	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {

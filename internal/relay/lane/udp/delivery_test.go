@@ -114,7 +114,7 @@ func TestPacketNumbersOutgrowTheirPlaceInTheHeader(t *testing.T) {
 	f.sender, f.receiver = NewSender(2, testKeys, f, f.now()), NewReceiver(2, testKeys, f.deliver, f.farNow())
 	f.sender.first, f.receiver.packets.newest = start, start-1
 	f.sender.lastAck, f.receiver.acks = start, start
-	f.sender.late, f.receiver.late = math.MaxUint32-3, math.MaxUint32-3
+	f.sender.late, f.receiver.late.count = math.MaxUint32-3, math.MaxUint32-3
 	f.offer(2000)
 	l.run(10 * time.Second)
 	f.wantAll(1)

@@ -153,30 +153,49 @@ func (w *window) add(n uint64) {
 
 // ack is the receiver's answer. It is sent the moment that a packet arrives, so it needs no delay of its own.
 type ack struct {
-	newest  uint64        // the highest packet number received
-	arrived time.Duration // when, on the receiver's clock
-	late    uint32        // packets that came after a higher number
-	words   []byte        // which packets have come: 64 a word, from the word of newest back
+	newest     uint64        // the highest packet number received
+	arrived    time.Duration // when, on the receiver's clock
+	late       uint32        // packets that came after a higher number
+	lateBy     time.Duration // the most that one has lately been overtaken by
+	stragglers []byte        // earlier words that have lately changed: how many words back, and the word
+	words      []byte        // which packets have come: 64 a word, from the word of newest back
 }
 
 const (
 	maxAckWords   = 32
 	maxAckMessage = 128
+	// With so many stragglers an acknowledgement still fits minPacket.
+	maxStragglers = 80
+	stragglerSize = 9
 	// MaxAck is the size of the largest acknowledgement.
-	MaxAck = prefixSize + maxAckMessage + 8*maxAckWords + tagSize
+	MaxAck = prefixSize + maxAckMessage + stragglerSize*maxStragglers + 8*maxAckWords + tagSize
 )
 
 func decodeAck(payload []byte) (ack, error) {
 	r := wire.NewReader(payload)
 	outside := r.Enter()
 	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), late: r.U32()}
+	a.lateBy = time.Duration(r.U8()) * time.Millisecond
+	size := int(r.U8()) * stragglerSize
 	r.Leave(outside)
-	a.words = r.Rest()
+	rest := r.Rest()
+	if size > len(rest) {
+		return a, ErrRejected
+	}
+	a.stragglers, a.words = rest[:size], rest[size:]
 	return a, r.Err()
 }
 
-// has reports whether a packet no newer than a.newest is known to have arrived.
-func (a *ack) has(n uint64) bool {
-	at := (a.newest/64 - n/64) * 8
-	return at+8 <= uint64(len(a.words)) && binary.BigEndian.Uint64(a.words[at:])>>(n%64)&1 != 0
+// word returns which packets are known to have arrived, of the 64 that share a word with one that is no newer than a.newest.
+func (a *ack) word(n uint64) uint64 {
+	back := a.newest/64 - n/64
+	if back*8+8 <= uint64(len(a.words)) {
+		return binary.BigEndian.Uint64(a.words[back*8:])
+	}
+	for s := a.stragglers; len(s) > 0; s = s[stragglerSize:] {
+		if uint64(s[0]) == back {
+			return binary.BigEndian.Uint64(s[1:])
+		}
+	}
+	return 0
 }

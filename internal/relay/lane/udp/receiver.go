@@ -35,8 +35,7 @@ type Receiver struct {
 
 	packets  window
 	arrived  time.Time // of the newest
-	late     uint32
-	lateAt   time.Time
+	late     reordering
 	unacked  int
 	pinged   bool
 	padded   bool // the last packet was a probe's
@@ -86,8 +85,11 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	r.tally.Taken++
 	if number > r.packets.newest {
 		r.arrived = now
+		if number > r.packets.newest+1 {
+			r.late.skip(now, number)
+		}
 	} else {
-		r.late, r.lateAt = r.late+1, now
+		r.late.add(now, number, r.acks+1)
 		r.tally.Reordered++
 	}
 	r.packets.add(number)
@@ -179,8 +181,10 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	}
 	newest, oldest := r.packets.newest, &r.ackedTo[r.acks%ackRepeats]
 	words := min(newest/64-*oldest/64+2, newest/64+1, maxAckWords)
-	if now.Sub(r.lateAt) < reorderMemory {
-		words = min(newest/64+1, maxAckWords) // the sender is waiting longer before it calls a packet lost
+	var room [maxStragglers]byte
+	stragglers := room[:0]
+	if r.late.lately(now) {
+		words, stragglers = min(newest/64+1, maxAckWords), r.late.stragglers(stragglers, newest, r.acks+1)
 	}
 	*oldest, r.unacked, r.pinged, r.ackedAt = newest, 0, false, now
 	r.acks++
@@ -190,7 +194,10 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	start := len(dst)
 	dst, draft := wire.Begin(dst)
 	dst = be.AppendUint64(be.AppendUint64(dst, newest), uint64(r.arrived.Sub(r.epoch)))
-	dst = draft.End(be.AppendUint32(dst, r.late))
+	dst = draft.End(append(be.AppendUint32(dst, r.late.count), r.late.milliseconds(), byte(len(stragglers))))
+	for _, back := range stragglers {
+		dst = be.AppendUint64(append(dst, back), *r.packets.word(newest/64 - uint64(back)))
+	}
 	for i := range words {
 		dst = be.AppendUint64(dst, *r.packets.word(newest/64 - i))
 	}

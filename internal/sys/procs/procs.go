@@ -33,7 +33,7 @@ const (
 	idlePeriod = 100 * time.Millisecond
 )
 
-// Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call.
+// Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call unless the process is given more cores.
 // If the environment sets GOMAXPROCS, it only makes threads ahead (threads.go).
 func Follow(ctx context.Context) { follow(ctx, new(napper), 0) }
 
@@ -58,7 +58,7 @@ func follow(ctx context.Context, naps *napper, keepFor int) {
 		threads.afford(runtime.GOMAXPROCS(0))
 		return
 	}
-	used := cpuTime()
+	used, allowed, counted := cpuTime(), cores("/"), time.Now()
 	g := governor{procs: 1, most: runtime.GOMAXPROCS(1), keepFor: keepFor}
 	threads.afford(g.procs)
 	defer func() { runtime.GOMAXPROCS(threads.afford(g.most)) }()
@@ -72,6 +72,13 @@ func follow(ctx context.Context, naps *napper, keepFor int) {
 		total := cpuTime()
 		load := float64(total-used) / float64(now.Sub(then))
 		then, used = now, total
+		if load > growAt && now.Sub(counted) > coresEvery {
+			before := allowed
+			allowed, counted = cores("/"), now
+			if allowed != before {
+				g.most = allowed
+			}
+		}
 		was := g.procs
 		g.procs = threads.afford(g.observe(load))
 		if g.procs != was {

@@ -65,19 +65,11 @@ func makeThreads(n int) {
 // roomForTasks returns how many more threads the limits allow, of those that can be read under root.
 func roomForTasks(root string) int {
 	room := math.MaxInt
-	groups, _ := os.ReadFile(filepath.Join(root, "proc/self/cgroup"))
-	for _, line := range strings.Fields(string(groups)) {
-		fields := strings.SplitN(line, ":", 3)
-		if len(fields) < 3 || (fields[1] != "" && fields[1] != "pids") {
-			continue
-		}
-		top := filepath.Join(root, "sys/fs/cgroup", fields[1])
-		for group := filepath.Join(top, fields[2]); strings.HasPrefix(group, top); group = filepath.Dir(group) {
-			most, unlimited := numberIn(filepath.Join(group, "pids.max"))
-			used, _ := numberIn(filepath.Join(group, "pids.current"))
-			if unlimited == nil {
-				room = min(room, most-used)
-			}
+	for _, group := range groupsOf(root, "pids") {
+		most, unlimited := numberIn(filepath.Join(group, "pids.max"))
+		used, _ := numberIn(filepath.Join(group, "pids.current"))
+		if unlimited == nil {
+			room = min(room, most-used)
 		}
 	}
 	return min(room, roomOfUser(root))

@@ -12,8 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,7 +57,7 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 			"set admin to a loopback or private address, or firewall the port"})
 	}
 	if node.Role == pki.Relay {
-		findings = append(findings, socketBuffers("/proc/sys", node.Cluster.Lanes)...)
+		findings = append(findings, kernel("/proc/sys", node)...)
 	}
 	if node.StepLog != "" {
 		findings = append(findings, stepLog(node.StepLog))
@@ -136,39 +134,4 @@ func stepLog(path string) Finding {
 		return Finding{"step log", Warn, fmt.Sprintf("%s cannot be written: %v", path, err), "set step_log to a file in a folder that this user can write to"}
 	}
 	return Finding{Check: "step log", Verdict: OK, Detail: path}
-}
-
-// Socket buffers that a lane needs: UDP's to ride out a pause of the relay, and
-// TCP's to hold a long link's round trip.
-const (
-	udpBuffer = 16 << 20
-	tcpBuffer = 32 << 20
-)
-
-// socketBuffers reads Linux's settings under root. It skips those that it cannot read.
-func socketBuffers(root, lanes string) []Finding {
-	type setting struct {
-		name, format string
-		least        int
-	}
-	settings := []setting{{"net.core.rmem_max", "%d", udpBuffer}, {"net.core.wmem_max", "%d", udpBuffer}}
-	if lanes == config.LanesTCP {
-		settings = []setting{{"net.ipv4.tcp_rmem", `"4096 131072 %d"`, tcpBuffer}, {"net.ipv4.tcp_wmem", `"4096 16384 %d"`, tcpBuffer}}
-	}
-	var findings []Finding
-	for _, s := range settings {
-		text, _ := os.ReadFile(filepath.Join(root, strings.ReplaceAll(s.name, ".", "/")))
-		fields := strings.Fields(string(text))
-		if len(fields) == 0 {
-			continue
-		}
-		most, _ := strconv.Atoi(fields[len(fields)-1])
-		f := Finding{Check: "buffers", Verdict: OK, Detail: fmt.Sprintf("%s allows %d kB", s.name, most>>10)}
-		if most < s.least {
-			f.Verdict, f.Detail = Warn, f.Detail+", which slows fast lanes"
-			f.Fix = fmt.Sprintf("sysctl -w %s="+s.format+", and add that to /etc/sysctl.d", s.name, s.least)
-		}
-		findings = append(findings, f)
-	}
-	return findings
 }

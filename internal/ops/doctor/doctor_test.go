@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -32,10 +33,11 @@ func TestEachFindingSaysItsFix(t *testing.T) {
 	must(t, os.WriteFile(file, []byte(`{role: host, site: a, admin: ":9400"}`), 0o644))
 	must(t, os.MkdirAll(filepath.Join(dir, "net/core"), 0o755))
 	must(t, os.WriteFile(filepath.Join(dir, "net/core/rmem_max"), []byte("212992\n"), 0o644))
+	must(t, os.WriteFile(filepath.Join(dir, "net/core/wmem_max"), []byte("16777216\n"), 0o644))
 
 	fixes := map[string]string{}
 	for _, f := range append(Examine(t.Context(), file), socketBuffers(dir, config.LanesUDP)...) {
-		fixes[f.Check] = f.Fix
+		fixes[f.Check] = cmp.Or(f.Fix, fixes[f.Check])
 	}
 	for check, want := range map[string]string{"certificate": "braid cert renew host-a-0", "key": "chmod 600", "admin": "loopback",
 		"reach a": "start braid relay", "buffers": "sysctl -w net.core.rmem_max="} {

@@ -35,6 +35,7 @@ var (
 	TooManyRuns = define("too_many_runs", Error, "running jobs go on; launch crashed jobs again under their old names, or see the runbook")
 
 	SystemLimit    = define("system_limit", Warning, "new connections may have to wait; raise that limit")
+	KernelSlow     = define("kernel_slow", Warning, "nothing fails, but its lanes are slower; do what it says, or run braid doctor there")
 	NameUnresolved = define("name_unresolved", Error, "check that name, and the name servers in that machine's /etc/resolv.conf, or give an IP address in the cluster file")
 	RelayReplaced  = define("relay_replaced", Warning, "stop the process that logs this, or make that address lead to it")
 

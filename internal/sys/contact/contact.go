@@ -109,6 +109,9 @@ func (b *Book) Raise(now time.Time, findings *mesh.Findings, newest uint32) {
 	if met := limit.Lately(now); met != "" {
 		findings.Raise(now, mesh.Diagnosis{Code: diagnosis.SystemLimit, Subject: self, Detail: "has met " + met})
 	}
+	if slowings := limit.Slowings(now); len(slowings) > 0 {
+		findings.Raise(now, mesh.Diagnosis{Code: diagnosis.KernelSlow, Subject: self, Detail: slowings[0].String()})
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if newest <= ours || b.behindSince.IsZero() {

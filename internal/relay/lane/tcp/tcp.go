@@ -19,6 +19,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/rawio"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -234,7 +235,7 @@ func (l *Lane) countOpen(c *connection, change int) {
 
 // carry sends frames on one connection until it fails.
 func (l *Lane) carry(ctx context.Context, conn *connection) {
-	tune(conn.Socket())
+	noBBR := tune(conn.Socket())
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() {
 		// What the kernel still holds will be sent another way, and must not go on loading the link.
@@ -271,6 +272,9 @@ func (l *Lane) carry(ctx context.Context, conn *connection) {
 		f := l.next(ctx, conn)
 		if f == nil {
 			break
+		}
+		if noBBR && len(f.B) > wire.SmallFrame {
+			limit.NoteSlowing(limit.NoBBR)
 		}
 		// The answer could otherwise free the frame before the write has returned.
 		held := f.Clone()
@@ -387,10 +391,11 @@ func Serve(conn *secure.Conn, deliver func(*wire.Frame)) error {
 
 // tune asks for BBR, which random loss does not slow, and keeps unsent data in
 // the relay's queue, where it can still take another connection. A kernel that
-// refuses is slower and no less correct; braid doctor says so.
-func tune(conn net.Conn) {
+// refuses is slower and no less correct; braid doctor says so. It reports whether BBR was refused.
+func tune(conn net.Conn) (refused bool) {
 	rawio.Control(conn, func(fd int) {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		refused = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") != nil
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 32<<10)
 	})
+	return refused
 }

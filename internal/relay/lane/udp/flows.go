@@ -93,7 +93,7 @@ func (l *Lane) open(ctx context.Context, to *net.UDPAddr) *outbound {
 		return nil
 	}
 	tune(f.conn, false)
-	f.out = newBatchWriter(socket)
+	f.out = newBatchWriter(socket, offloads(f.conn))
 	l.readers.Go(func() {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

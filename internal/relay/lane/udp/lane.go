@@ -136,9 +136,3 @@ func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
 		}
 	}
 }
-
-func writeEach(socket *rawio.Socket, batch []byte, size int) {
-	for ; len(batch) > 0; batch = batch[size:] {
-		_, _ = socket.WriteMessage(batch[:size], nil, nil)
-	}
-}

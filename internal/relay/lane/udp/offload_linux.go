@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
@@ -117,13 +118,48 @@ func describe(control []byte, n int, now time.Time) (size int, arrived time.Time
 	return max(n, 1), now, reply
 }
 
-// batchWriter writes many packets in one call, where the kernel and the device can cut them apart.
-type batchWriter struct {
-	socket  *rawio.Socket
-	control []byte // nil once offload has failed
+// overflows returns how many packets a socket has dropped for want of room; 0 if unknown.
+func overflows(conn *net.UDPConn) uint32 {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	rawio.Control(conn, func(fd int) {
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return memory[unix.SK_MEMINFO_DROPS]
 }
 
-func newBatchWriter(socket *rawio.Socket) *batchWriter {
+// offloads reports whether the kernel can cut batches apart. One before 4.18 would ignore the request, and refuse each as too long.
+func offloads(conn *net.UDPConn) (can bool) {
+	rawio.Control(conn, func(fd int) {
+		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+		can = err == nil
+	})
+	return can
+}
+
+// A refusal may be for the moment, as when the table of neighbours is full. So offload is tried
+// again after firstRest batches, and then after twice as many each time, up to longestRest.
+const (
+	firstRest   = 16
+	longestRest = 4096
+)
+
+// messageWriter is a *rawio.Socket.
+type messageWriter interface {
+	WriteMessage(b, control []byte, to *rawio.Peer) (int, error)
+}
+
+// batchWriter writes many packets in one call, where the kernel and the device can cut them apart.
+type batchWriter struct {
+	socket     messageWriter
+	control    []byte // nil if the kernel cannot
+	rest, left int    // batches to write packet by packet: after the last refusal, and from now
+}
+
+func newBatchWriter(socket messageWriter, offloads bool) *batchWriter {
+	if !offloads {
+		return &batchWriter{socket: socket, rest: longestRest, left: longestRest}
+	}
 	w := &batchWriter{socket: socket, control: make([]byte, unix.CmsgSpace(2))}
 	h := (*unix.Cmsghdr)(unsafe.Pointer(&w.control[0]))
 	h.Level, h.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
@@ -132,13 +168,31 @@ func newBatchWriter(socket *rawio.Socket) *batchWriter {
 }
 
 func (w *batchWriter) write(batch []byte, size int) {
-	if len(batch) > size && w.control != nil {
-		binary.NativeEndian.PutUint16(w.control[unix.CmsgLen(0):], uint16(size))
-		_, err := w.socket.WriteMessage(batch, w.control, nil)
-		if !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOPROTOOPT) {
-			return
+	switch {
+	case len(batch) == size:
+	case w.left > 0:
+		w.left--
+	case w.offload(batch, size):
+		w.rest = 0
+		return
+	default:
+		w.rest = min(max(2*w.rest, firstRest), longestRest)
+		w.left = w.rest
+		if w.rest == longestRest {
+			limit.NoteSlowing(limit.NoOffload)
 		}
-		w.control = nil
 	}
-	writeEach(w.socket, batch, size)
+	for ; len(batch) > 0; batch = batch[size:] {
+		_, _ = w.socket.WriteMessage(batch[:size], nil, nil)
+	}
+}
+
+// offload reports false if the kernel has refused to cut the batch. Any other error only loses it.
+func (w *batchWriter) offload(batch []byte, size int) bool {
+	if w.control == nil {
+		return false
+	}
+	binary.NativeEndian.PutUint16(w.control[unix.CmsgLen(0):], uint16(size))
+	_, err := w.socket.WriteMessage(batch, w.control, nil)
+	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOPROTOOPT)
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// MaxBatch is the most bytes that the kernel takes in one offloaded write, and maxSegments the most packets.
+	// MaxBatch is the most bytes that the kernel takes in one offloaded write, and maxSegments the most packets: kernels before 2021 refuse 64.
 	MaxBatch    = 65000
-	maxSegments = 64
+	maxSegments = 63
 	// catchUp is how much lateness of its own timer the sender makes up for.
 	catchUp = 10 * time.Millisecond
 	// Bounds on the frames that have not been acknowledged.

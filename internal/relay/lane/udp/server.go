@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
@@ -106,15 +107,20 @@ func (s *Server) read(conn *net.UDPConn) {
 		return // it has been closed
 	}
 	var from rawio.Peer
-	small := cramped(conn)
+	small, dropped := cramped(conn), uint32(0)
 	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
-	for {
+	for reads := 0; ; reads++ {
 		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if small {
 			procs.Hurry(0)
+		}
+		const lookEvery = 1024
+		if small && reads%lookEvery == 0 && overflows(conn) != dropped {
+			dropped = overflows(conn)
+			limit.NoteSlowing(limit.SmallBuffers)
 		}
 		if err == nil {
 			now := time.Now()

@@ -51,7 +51,11 @@ func (t *Transport) plannedPaths(now time.Time, r *ways.Route, m *Message) []*wa
 	case m.Mode == Planned && len(r.Planned) > 0:
 		return r.Planned
 	case m.Edges != nil:
-		return t.atlas.Edge(now, r, m.Edges)
+		paths := t.atlas.Edge(now, r, m.Edges)
+		if len(paths) == 1 && paths[0] == m.avoidPath && slices.Contains(r.Detours, m.avoidPath) { // it would bounce there until the path got a pace
+			return r.Detours
+		}
+		return paths
 	}
 	return nil
 }
@@ -146,16 +150,22 @@ func (t *Transport) room(now time.Time, p *ways.Path, m *Message) *access.Relay 
 // arrive no later than by waiting for the quickest path.
 func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.Path, q *queue) (best *ways.Path, first *access.Relay) {
 	m := q.messages[0]
-	quickest, rate := planned[0], 0.0
+	var rate float64
 	for _, p := range planned {
-		if quickest == m.avoidPath || (p != m.avoidPath && p.Delay < quickest.Delay) {
+		rate += p.Rate
+	}
+	quickest, avoid := planned[0], m.avoidPath
+	if avoid != nil && avoid.Rate > rate/2 && !avoid.Jammed() { // the whole queue would wait while its resends took the narrow ones
+		avoid = nil
+	}
+	for _, p := range planned {
+		if quickest == avoid || (p != avoid && p.Delay < quickest.Delay) {
 			quickest = p
 		}
-		rate += p.Rate
 	}
 	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
 	for _, p := range planned {
-		if (p != quickest && (p.Delay > latest || p.Jammed() || p == m.avoidPath)) || (best != nil && p.Pass >= best.Pass) {
+		if (p != quickest && (p.Delay > latest || p.Jammed() || p == avoid)) || (best != nil && p.Pass >= best.Pass) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

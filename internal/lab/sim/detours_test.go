@@ -91,3 +91,26 @@ func TestAJobThatKeepsToDirectPathsIsPlannedWithoutDetours(t *testing.T) {
 	k := s.hostAt[0][0].process.host.core.Access.Plan.Packing(0b11)
 	s.expect(k != nil && k.Edges == nil && sentVia(s.hostAt[0][0], 0, 2, 1) == 0, "the packing is %+v", k)
 }
+
+// A resend avoids the path that failed it, and all that is queued waits behind it.
+func TestResendsDoNotKeepAnEdgeToItsNarrowPath(t *testing.T) {
+	heavy(t)
+	const size, wide = 24 << 20, 8e6
+	cfg := cluster(3, 1, 1)
+	cfg.link = func(from, to int) linkSpec {
+		if from+to == 1 {
+			return linkSpec{capacity: wide, delay: 100 * time.Millisecond, queue: 50 * time.Millisecond}
+		}
+		return linkSpec{capacity: wide / 10, delay: 60 * time.Millisecond, queue: 50 * time.Millisecond}
+	}
+	s := begin(t, cfg)
+	j := s.trainAmong(0, collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16, Size: size}, 0, 1)
+	s.commits(j, 1)
+	began, link := s.now, s.links[0][1]
+	s.wait(time.Second)
+	link.cut = true
+	s.wait(600 * time.Millisecond)
+	link.cut = false
+	s.commits(j, 1)
+	s.expect(s.stats().Resent > 20 && s.now-began < 6*time.Second, "the step took %v, with %d resends", s.now-began, s.stats().Resent)
+}

@@ -19,10 +19,14 @@ The share of a link of 60 ms that one lane fills, in virtual time, when every ot
 Four times the words had given 0.98 at 12 ms. That fills a packet with each acknowledgement, and reaches only 25 ms. The wait does not go under 15 ms: that was not tried.
 The limit is now the window against replays, of 16,384 packets, or 50 ms at 3.9 Gbit/s.
 
+In the simulator `sprayed` takes 1.78 s against 2.94.
+
 ## Buffers fit their frames
 
 Credit counts bytes, and a lane's queue counts buffers, which were of 2 or 64 KiB. So 25 ms of int8's 15 kB frames overflowed it. There are now eleven sizes, each about 1.4 times the last.
-@@INT8@@
+On real processes (32 idle cores, three runs in turn with bfd7c2bb), 600 MB as int8 on one lane of 2 Gbit/s took 1.25 to 1.31 s against 1.86 to 1.87, and no chunk was resent against 334 to 1,223.
+That build had other changes too. One size of 16 KiB alone had given 1.26 to 1.59 s against 1.98 to 2.34, on a busier machine.
+
 Credit that counted memory would also cover frames far under 2 KiB, but both ends would have to agree on a buffer's size. Over 8,000 such frames must wait for one lane before it matters.
 
 ## What the kernel refuses

@@ -95,3 +95,20 @@ func TestAFirstBulletinThatMayBeLateDatesNoProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatWasCutOffBeforeItsFirstBulletinIsStillTheOlder(t *testing.T) {
+	const ms = time.Millisecond
+	first := birth{1, 7, 1000, 30 * ms}
+	for name, c := range map[string]struct {
+		birth
+		later bool
+	}{
+		"it began 60 ms before, and was cut off": {birth{1, 12, 1200, 290 * ms}, false},
+		"it began 60 ms after, and was cut off":  {birth{1, 12, 1200, 170 * ms}, true},
+		"the lead's clock has leapt back":        {birth{1, 12, 400, 170 * ms}, true},
+	} {
+		if c.compare(first) > 0 != c.later || first.compare(c.birth) < 0 != c.later {
+			t.Errorf("%s, and it is not ordered so", name)
+		}
+	}
+}

@@ -122,7 +122,7 @@ func (d *Directory) writeHello(now time.Time, p *Peer, echo uint64, ask bool, di
 	b = wire.AppendU64s(append(b, wire.Protocol, wire.Protocol), dismissed)
 	b = wire.AppendNumbers(b, uint64(d.lifetime(now).most.Milliseconds()), uint64(d.awake.Milliseconds()))
 	born := d.birth()
-	return draft.End(wire.AppendNumbers(wire.AppendU64s(b, born.Life, born.Number), uint64(born.waited.Milliseconds())))
+	return draft.End(wire.AppendNumbers(wire.AppendU64s(b, born.lead, uint64(born.number)<<32|uint64(born.clock)), uint64(born.waited.Milliseconds())))
 }
 
 // TakeHello reports whether a hello is valid, and whether it names both ends' present incarnations.
@@ -143,7 +143,7 @@ func (d *Directory) TakeHello(now time.Time, p *Peer, pkt wire.Packet) (valid, s
 		return time.Duration(r.Number(math.MaxInt64/4/uint64(time.Millisecond))) * time.Millisecond
 	}
 	dismissed, life := r.U64(), lifetime{span(), span()}
-	born := birth{wire.Serial{Life: r.U64(), Number: r.U64()}, span()}
+	born := birth{r.U64(), r.U32(), r.U32(), span()}
 	r.Leave(outside)
 	if r.Err() != nil {
 		return false, false

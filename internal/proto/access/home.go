@@ -28,9 +28,10 @@ type Client struct {
 	Findings mesh.Findings
 	Revision uint32 // of the cluster file; likewise
 
-	FirstBulletin wire.Serial // that it heard,
-	FirstAt       time.Time   // and when
-	FirstAsked    time.Time   // when it first reported on the connection that brought that; zero if it had not
+	FirstBulletin wire.Serial   // that it heard,
+	FirstClock    time.Duration // what that said,
+	FirstAt       time.Time     // and when
+	FirstAsked    time.Time     // when it first reported on the connection that brought that; zero if it had not
 
 	TableAt   time.Time
 	SiteClock time.Duration // what the bulletin that brought it said
@@ -71,7 +72,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		}
 		c.Table, c.TableAt, c.SiteClock, c.SiteLead = bulletin.Table, now, bulletin.Clock, bulletin.Serial.Life
 		if c.FirstAt.IsZero() {
-			c.FirstBulletin, c.FirstAt = bulletin.Serial, now
+			c.FirstBulletin, c.FirstClock, c.FirstAt = bulletin.Serial, bulletin.Clock, now
 			if r := c.Relay(relay); r != nil {
 				c.FirstAsked = r.homed
 			}

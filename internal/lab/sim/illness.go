@@ -136,28 +136,30 @@ type waitingFrame struct {
 	since time.Duration
 }
 
-// pump passes the frames that wait through slow networks one at a time, control frames first, and the classes of chunks in turn.
+// pump passes the frames that wait through slow networks, as a port writes them: all the control frames, and
+// with them one chunk, of each class in turn. Were each control frame to take a turn, a busy port's chunks would never leave.
 func (p *pipe) pump() {
 	w := p.from.world
-	order := [...]wire.Class{wire.Control, wire.Collective, wire.Bulk}
-	if p.bulksTurn {
-		order[1], order[2] = order[2], order[1]
-	}
-	for _, i := range order {
-		if p.waiting[i].Len() == 0 {
-			continue
-		}
-		if i != wire.Control {
-			p.bulksTurn = i == wire.Collective
-		}
-		f := p.waiting[i].Pop().frame
-		wait := w.throughCards(p.from.machine, p.to.machine, len(f.B))
-		p.transmit(f, wait)
-		p.pumping, p.cardWait = true, wait
-		w.after(wait, p.pump)
-		return
-	}
 	p.pumping, p.cardWait = false, 0
+	pass := func(class wire.Class) {
+		f := p.waiting[class].Pop().frame
+		p.pumping, p.cardWait = true, w.throughCards(p.from.machine, p.to.machine, len(f.B))
+		p.transmit(f, p.cardWait)
+	}
+	for p.waiting[wire.Control].Len() > 0 {
+		pass(wire.Control)
+	}
+	class := wire.Collective
+	if p.waiting[class].Len() == 0 || (p.bulksTurn && p.waiting[wire.Bulk].Len() > 0) {
+		class = wire.Bulk
+	}
+	if p.waiting[class].Len() > 0 {
+		p.bulksTurn = class == wire.Collective
+		pass(class)
+	}
+	if p.pumping {
+		w.after(p.cardWait, p.pump)
+	}
 }
 
 // lateness draws the losses of a frame, and returns what they and its sender's delay add.

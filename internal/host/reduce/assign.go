@@ -38,7 +38,8 @@ func (m modes) append(b []byte) []byte { return append(b, byte(m.reduce), byte(m
 func (a *Attempt) lead(now time.Time, o *Op) {
 	switch {
 	case o.name.Index == 0 && a.job.usesOpenings():
-		o.offerOpening(now)
+		a.unoffered = append(a.unoffered, o)
+		a.offerOpenings(now)
 	case o.assigned > 0 && !o.addedEverywhere(): // or members that have no such operation might never hear of it
 		o.tellMembers(now, kindAssign, 0, modes{}.append(nil))
 	}
@@ -79,7 +80,7 @@ func (o *Op) inTurn(turn int) int {
 	return o.turns[turn]
 }
 
-// partOfSite returns this host's part of its site's work, in a step that it leads.
+// partOfSite returns this host's part of its site's work.
 func (a *Attempt) partOfSite(now time.Time) float64 {
 	j := a.job
 	if now.Sub(a.begun) > TableLag {
@@ -90,7 +91,7 @@ func (a *Attempt) partOfSite(now time.Time) float64 {
 			}
 		}
 	}
-	return 1 / float64(len(j.placement.Hosts[0]))
+	return 1 / float64(len(j.placement.Hosts[j.rank]))
 }
 
 // assign gives trees to as many slices as keep the links busy.
@@ -102,7 +103,11 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
+		pace := a.partOfSite(now) * rate
+		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 && xWindow > 0 {
+			pace = min(pace, c.pace*xWindow)
+		}
+		onLinks := pace * (2*latency + lookahead).Seconds() * min(1, xRamp+(1-xRamp)*now.Sub(a.begun).Seconds()/0.4)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -148,22 +153,29 @@ func (o *Op) assign(now time.Time, upTo int) {
 	choose, how := o.treesFor(now)
 	for o.assigned < upTo {
 		first, chosen := o.assigned, []*schedule.Trees(nil)
-		body := how.append(nil)
 		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
-			t := choose(o.slices[o.inTurn(o.assigned)].owner)
-			chosen, body = append(chosen, t), t.Append(body)
+			chosen = append(chosen, choose(&o.slices[o.inTurn(o.assigned)]))
 		}
-		o.tellMembers(now, kindAssign, first, body)
-		for i, t := range chosen {
-			o.setTrees(now, o.inTurn(first+i), t, how)
-		}
+		o.giveTrees(now, first, chosen, how)
+	}
+}
+
+// giveTrees tells every member the trees of some slices, from one turn on.
+func (o *Op) giveTrees(now time.Time, first int, chosen []*schedule.Trees, how modes) {
+	body := how.append(nil)
+	for _, t := range chosen {
+		body = t.Append(body)
+	}
+	o.tellMembers(now, kindAssign, first, body)
+	for i, t := range chosen {
+		o.setTrees(now, o.inTurn(first+i), t, how)
 	}
 }
 
 // tellMembers is for a leader.
 func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
 	m := o.message(kind, slice)
-	m.Body = body
+	m.Body, m.again = body, kind == kindAssign && len(body) > 2 && o.slices[o.inTurn(slice)].again
 	for rank := 1; rank < len(o.attempt.job.sites); rank++ {
 		o.attempt.send(now, rank, m, transport.Message{Class: wire.Control})
 	}
@@ -186,33 +198,39 @@ func (j *Job) plannedModes() modes {
 	return modes{edge, edge}
 }
 
+// fitted reports whether the operation takes the plan's trees, fitted to its hosts, unless little work is left.
+func (o *Op) fitted() bool {
+	return o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && !o.direct && o.attempt.job.cfg.Schedule != Ring
+}
+
 // treesFor decides what kind of trees an operation's next slices get.
-func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
+func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how modes) {
 	a, j := o.attempt, o.attempt.job
 	n, cfg := len(j.sites), j.cfg
 	rate, _ := j.scheduler.Pace(now)
 	little := max(littleBytes, int(rate*littleTime.Seconds())/len(j.placement.Hosts[0]))
 	routed, _ := j.modes()
 	how = modes{routed, routed}
-	rooted := func(owner, otherwise int) int {
-		if owner == anyRoot {
+	rooted := func(sl *slice, otherwise int) int {
+		if sl.owner == anyRoot {
 			return otherwise
 		}
-		return owner
+		return sl.owner
 	}
 	inTurn := func() int { j.turn++; return j.turn % n }
-	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), a.ringOrder()) }
-	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
+	ring := func(sl *slice) *schedule.Trees { return schedule.Chain(rooted(sl, inTurn()), a.ringOrder()) }
+	stars := func(sl *slice) *schedule.Trees { return schedule.Star(rooted(sl, inTurn()), n) }
 	switch {
 	case cfg.Schedule == Auto && j.travelling(a.missing+a.unheard) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
-		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
+		return func(sl *slice) *schedule.Trees { return schedule.Star(rooted(sl, centre), n) }, how
 	case o.spec.multipliesFloats():
 		return stars, how
-	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
-		slow := o.slowMember()
-		// A star adds the same terms in the same order wherever its root is.
-		return func(int) *schedule.Trees { return j.scheduler.Next(now, cfg.Reproducible).Sparing(slow) }, j.plannedModes()
+	case o.fitted():
+		f := a.fitter(now, o.name.Group, &a.loads)
+		return func(sl *slice) *schedule.Trees {
+			return f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size))
+		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
 	case cfg.Schedule == Ring:
@@ -222,11 +240,11 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	if o.turns != nil {
 		flow.Root = schedule.EveryRoot
 	}
-	return func(owner int) *schedule.Trees {
-		if flow.Root != schedule.EveryRoot && owner != flow.Root { // an empty part of a reduce
-			return schedule.Star(owner, n)
+	return func(sl *slice) *schedule.Trees {
+		if flow.Root != schedule.EveryRoot && sl.owner != flow.Root { // an empty part of a reduce
+			return schedule.Star(sl.owner, n)
 		}
-		return j.scheduler.NextRooted(now, flow, owner)
+		return j.scheduler.NextRooted(now, flow, sl.owner)
 	}, j.plannedModes()
 }
 
@@ -234,7 +252,7 @@ func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
 	j := o.attempt.job
 	r := wire.NewReader(m.Body)
 	how := modes{transport.Mode(r.U8()), transport.Mode(r.U8())}
-	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
+	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes || (m.again && (!o.fitted() || o.residual != nil)) {
 		return transport.Invalid
 	}
 	for turn := int(m.slice); r.Len() > 0; turn++ {
@@ -246,27 +264,14 @@ func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
 		if o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root {
 			return transport.Invalid
 		}
-		if o.slices[i].trees == nil {
+		if m.again && !o.redo(now, i) {
+			break
+		}
+		if o.slices[i].trees == nil && o.slices[i].again == m.again {
 			o.setTrees(now, i, t, how)
 		}
 	}
 	return transport.Used
-}
-
-// slowMember returns the rank of the one member of the operation's group whose own
-// network is its limit, or -1. If there are several, none is better placed to help.
-func (o *Op) slowMember() int {
-	j, slow := o.attempt.job, -1
-	for rank := range j.sites {
-		if !j.host.access.Table.Lag(j.placement.Host(o.name.Group, rank)).Choked {
-			continue
-		}
-		if slow >= 0 {
-			return -1
-		}
-		slow = rank
-	}
-	return slow
 }
 
 // ringOrder is the same for all of a step's slices.

@@ -44,6 +44,7 @@ type Attempt struct {
 	sealed     bool
 	spoilt     bool // a check has failed here
 	lease      Lease
+	dbg        [5]float64 //DBG1
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
@@ -53,8 +54,13 @@ type Attempt struct {
 	unreviewed   []finished
 	earlyReviews []earlyReview
 	reviewing    int // tasks that read results
+	told         telling
+	looked       time.Time // at this host's capacity
 
 	// At a leader.
+	loads      loads
+	offered    loads // the same, of the next step's openings
+	unoffered  []*Op // the first of each group whose opening has yet to be sent
 	waiting    []*Op // with slices that have no trees yet
 	unready    []*Op // that some member may not have begun
 	ring       []int // its order, once chosen
@@ -104,7 +110,9 @@ func (a *Attempt) Seal() { a.sealed = true }
 // Advance assigns and reviews what is due. It must follow every other input, and the passing of time.
 func (a *Attempt) Advance(now time.Time) {
 	a.now = now
+	a.followCapacity(now)
 	a.assign(now)
+	a.offerOpenings(now)
 	a.review(now)
 }
 
@@ -140,7 +148,7 @@ func (a *Attempt) AddWork(w *mesh.Work) (unassigned, outstanding uint64) {
 
 // Stop ends all its work. When it returns no worker and no port is touching its buffers, and none will.
 func (a *Attempt) Stop() {
-	a.waiting, a.unreviewed, a.earlyReviews = nil, nil, nil
+	a.waiting, a.unoffered, a.unreviewed, a.earlyReviews = nil, nil, nil, nil
 	a.lease.End()
 	a.job.host.tasks.dropEnded()
 	for out := range a.unacked { // in any order
@@ -154,6 +162,20 @@ func (a *Attempt) Stop() {
 
 // Commit passes on to the job's later attempts what this one has left for them. Every member must do so, or none.
 func (a *Attempt) Commit() {
+	if xLog > 0 && a.job.rank == 0 { //DBG
+		s, again := "", 0
+		for rank := range a.job.sites {
+			l := a.loads.hosts[a.job.placement.Host(a.ops[0].name.Group, rank)]
+			s += fmt.Sprintf(" %.2f/%.2f", l[0]/a.loads.bytes, l[1]/a.loads.bytes)
+		}
+		for _, o := range a.ops {
+			again += o.redone
+		}
+		fmt.Println("LOAD", a.step, a.job.host.sender.Self(), a.loads.bytes, s, again, len(a.ops))
+	}
+	if xLog > 0 {
+		fmt.Printf("REAL %d %v in %.2f+%.2f out %.2f+%.2f done %.2f cap %.2f\n", a.step, a.job.host.sender.Self(), a.dbg[0]/1e6, a.dbg[1]/1e6, a.dbg[2]/1e6, a.dbg[3]/1e6, a.dbg[4], a.job.host.meter.capacity/1e6)
+	} //GBD
 	a.advanceResiduals()
 	a.adoptOpenings()
 }

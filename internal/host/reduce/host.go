@@ -58,6 +58,7 @@ type Host struct {
 	tasks   tasks
 	worker  *codec.Worker // for RunTasks
 	load    load
+	meter   meter
 }
 
 // NewHost returns one with one processor.

@@ -41,9 +41,10 @@ type Job struct {
 	rank      int
 	weights   Weights
 
-	scheduler *schedule.Scheduler
-	planned   bool // a controller has been alive since the job began
-	turn      int  // the root of the next slice of a ring
+	scheduler  *schedule.Scheduler
+	planned    bool                   // a controller has been alive since the job began
+	capacities map[mesh.Host]capacity // of the hosts that have met their limits, this one too
+	turn       int                    // the root of the next slice of a ring
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
@@ -59,7 +60,7 @@ type Job struct {
 
 // NewJob returns a job that needs SetMembers. Its messages carry id.
 func (h *Host) NewJob(id uint64, cfg Config) *Job {
-	return &Job{host: h, id: id, cfg: cfg, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
+	return &Job{host: h, id: id, cfg: cfg, capacities: map[mesh.Host]capacity{}, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
 }
 
 // SetMembers says whom the next attempts are among, this host's site included. Weights are by rank, or nil for equal ones.
@@ -93,5 +94,5 @@ func (j *Job) Admit(now time.Time, from mesh.Host, m *Message) bool {
 	if m.overloaded {
 		j.spareUntil(now.Add(rawHold))
 	}
-	return true
+	return m.Kind != kindCapacity || j.hearCapacity(now, from, m)
 }

@@ -2,6 +2,7 @@ package reduce
 
 import (
 	"math"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -24,10 +25,15 @@ const (
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
-func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
-	toll, slow := j.toll(sl), o.slowMember()
+	toll, hosts := j.toll(sl), o.attempt.column(now, o.name.Group)
+	busy, spent := hosts.full(float64(n-1)), hosts.full(xBare)
+	if math.IsInf(toll, 1) {
+		spent = 0
+	}
+	barred := spent &^ mesh.SetOf(mesh.Site(j.rank))
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -48,7 +54,7 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			default:
 				at += toll + draining
 			}
-			if at < arrival[rank] && (planned || newest != slow) {
+			if at < arrival[rank] && !barred.Has(mesh.Site(newest)) && (planned || !busy.Has(mesh.Site(newest))) {
 				arrival[rank], parent[rank] = at, newest
 			}
 			if soonest < 0 || arrival[rank] < arrival[soonest] {
@@ -56,6 +62,11 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			}
 		}
 		newest, others = soonest, others&^mesh.SetOf(mesh.Site(soonest))
+		if spent.Has(mesh.Site(j.rank)) && others.Len() == sl.onward.Len()-2 { // this member sends it only once
+			for _, rank := range others.Sites() {
+				arrival[rank], parent[rank] = math.Inf(1), newest
+			}
+		}
 		hop[newest] = newest
 		if parent[newest] != j.rank {
 			hop[newest] = hop[parent[newest]]

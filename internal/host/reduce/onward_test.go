@@ -40,7 +40,7 @@ func TestAResultLeavesItsTreeOnlyForARealGain(t *testing.T) {
 		o, table := holder()
 		table[0].Work.To[1].Tree = c.backlog
 		sl := &slice{owner: anyRoot, trees: schedule.Chain(0, []int{0, 1, 2, 3}), modes: modes{spread: c.mode}, onward: mesh.Below(4)}
-		onward := o.divide(sl)
+		onward := o.divide(time.Time{}, sl)
 		if keeps := onward[1] == mesh.SetOf(1, 2, 3); keeps != c.keeps {
 			t.Errorf("with %s, the result goes on as %b", c.name, onward[:4])
 		}
@@ -60,7 +60,7 @@ func TestEveryMemberIsNamedToOneHolder(t *testing.T) {
 		mode := transport.Mode(random.IntN(int(transport.Modes)))
 		sl := &slice{trees: schedule.Chain(random.IntN(4), random.Perm(4)), modes: modes{spread: mode}, onward: mesh.SiteSet(random.IntN(16) | 1)}
 		named := mesh.SetOf(0)
-		for hop, members := range o.divide(sl) {
+		for hop, members := range o.divide(time.Time{}, sl) {
 			if members&named != 0 || (members != 0 && !members.Has(mesh.Site(hop))) {
 				t.Fatalf("hop %d is given %b, after %b", hop, members, named)
 			}

@@ -30,8 +30,9 @@ type outgoing struct {
 	attempt *Attempt
 	held    *held // may be nil
 	head    [headSize + codec.MaxHead]byte
-	size    int // of its chunk
-	work    int // that it counts for in the step's unheard
+	sent    bool // at least once
+	size    int  // of its chunk
+	work    int  // that it counts for in the step's unheard
 }
 
 // send sends m to a rank of its group.
@@ -91,6 +92,10 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 func (out *outgoing) Sending(time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
+		out.sent = true
+		if m, _ := Decode(out.Head); m.Kind >= kindPartial {
+			a.dbg[2+m.Kind-kindPartial] += float64(out.size)
+		} //DBG1
 		out.Urgent = a.atTail()
 		a.job.chunks++
 	}
@@ -103,6 +108,19 @@ func (out *outgoing) Acked(now time.Time) {
 	if out.work > 0 && len(a.waiting) > 0 {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}
+	out.release()
+}
+
+// cancel withdraws a chunk, which may arrive all the same.
+func (out *outgoing) cancel() {
+	a := out.attempt
+	if !a.unacked[out] {
+		return
+	}
+	if !out.sent && out.Class != wire.Control {
+		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
+	}
+	a.job.host.sender.Cancel(&out.Message)
 	out.release()
 }
 

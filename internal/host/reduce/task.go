@@ -26,6 +26,8 @@ type Task struct {
 	finish func(*Task, time.Time)
 	op     *Op
 	lease  *Lease
+	made   time.Time
+	again  bool             // as its slice was then
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any
@@ -97,6 +99,7 @@ func (o *Op) newTask(run func(*Task, *codec.Worker), finish func(*Task, time.Tim
 func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
 	t := o.newTask(run, finish)
 	t.sum.Slice, t.clock = o.coding(now, i), o.attempt.job.host.Clock
+	t.made, t.again = now, o.slices[i].again
 	return t
 }
 
@@ -218,6 +221,7 @@ func (t *Task) sendOn(now time.Time) {
 		o.damaged(now, j.rank, i, t.err)
 	case t.err != nil:
 		o.damaged(now, t.inputs[t.culprit].from, i, t.err)
+	case t.again != sl.again: // it has been withdrawn from since
 	case t.ranks == 0 || sl.trees.Root == j.rank:
 		o.spread(now, i, &t.out)
 	default:
@@ -226,9 +230,9 @@ func (t *Task) sendOn(now time.Time) {
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
 		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
+		sl.up = o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
 		if o.onlyFeeds() {
-			sent.work = o.spec.work(sl.size)
+			sl.up.work = o.spec.work(sl.size)
 		}
 	}
 }

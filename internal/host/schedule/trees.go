@@ -23,6 +23,9 @@ func newTrees(root int, reduce, spread []mesh.Site) *Trees {
 	return t
 }
 
+// TreesOf keeps two lists of parents, each of which must span every rank from the root.
+func TreesOf(root int, reduce, spread []mesh.Site) *Trees { return newTrees(root, reduce, spread) }
+
 // Append encodes t for ReadTrees.
 func (t *Trees) Append(b []byte) []byte {
 	return wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
@@ -80,34 +83,4 @@ func Chain(root int, order []int) *Trees {
 	}
 	reduce[root], spread[root] = mesh.Site(root), mesh.Site(root)
 	return newTrees(root, reduce, spread)
-}
-
-// Sparing returns t with a rank made a leaf of both trees, so that it sends and
-// receives each slice just once. The plan is for sites, and knows nothing of hosts.
-// A star stays a star.
-func (t *Trees) Sparing(rank int) *Trees {
-	if rank < 0 || len(t.Reduce) <= 2 {
-		return t
-	}
-	root, spared := t.Root, mesh.Site(rank)
-	for child, parent := range t.Reduce {
-		if root == rank && child != rank && parent == spared {
-			root = child
-		}
-	}
-	bypass := func(parents []mesh.Site) []mesh.Site {
-		heir := parents[rank]
-		if t.Root == rank {
-			heir = mesh.Site(root)
-		}
-		parents = slices.Clone(parents)
-		for child, parent := range parents {
-			if parent == spared {
-				parents[child] = heir
-			}
-		}
-		parents[root], parents[rank] = mesh.Site(root), heir
-		return parents
-	}
-	return newTrees(root, bypass(t.Reduce), bypass(t.Spread))
 }

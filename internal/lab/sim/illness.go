@@ -191,6 +191,12 @@ func (p *pipe) TakeLosses() (delivered, resent int) {
 	return delivered, resent
 }
 
+// TakeWritten implements access.Gauged.
+func (p *pipe) TakeWritten() (bytes int) {
+	bytes, p.written = p.written, 0
+	return bytes
+}
+
 // Backlog implements access.Gauged.
 func (p *pipe) Backlog() (wait time.Duration, choked bool) {
 	for _, chunks := range p.waiting[1:] {

@@ -42,6 +42,7 @@ type pipe struct {
 	pumping           bool
 	cardWait          time.Duration
 	delivered, resent int // packets
+	written           int // bytes
 }
 
 func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
@@ -80,6 +81,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 func (p *pipe) transmit(f *wire.Frame, wait time.Duration) {
 	w := p.from.world
 	p.frames.Push(f)
+	p.written += len(f.B)
 	wait += p.lateness(len(f.B))
 	p.free = max(p.free, w.now+wait) + seconds(float64(len(f.B))/lanRate)
 	p.to.after(p.free-w.now+lanDelay, p.arrive)

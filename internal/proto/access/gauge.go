@@ -6,10 +6,12 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// Gauged is a Port that can tell how its network is doing. Neither method blocks or calls back.
+// Gauged is a Port that can tell how its network is doing. No method blocks or calls back.
 type Gauged interface {
 	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
 	TakeLosses() (delivered, resent int)
+	// TakeWritten returns the bytes that have left its queues since it was last called.
+	TakeWritten() int
 	// Backlog returns how long chunks now take to cross, and whether the network is
 	// the cause. A connection that has stopped altogether has no backlog.
 	Backlog() (wait time.Duration, choked bool)
@@ -56,4 +58,14 @@ func (s *Set) OwnLag(host uint16) mesh.Lag {
 	}
 	lag.Choked = chokedPorts >= 2
 	return lag
+}
+
+// TakeWritten is Gauged.TakeWritten for all the connections together.
+func (s *Set) TakeWritten() (bytes int) {
+	for _, r := range s.relays {
+		if gauged, ok := r.port.(Gauged); ok {
+			bytes += gauged.TakeWritten()
+		}
+	}
+	return bytes
 }

@@ -45,6 +45,9 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	return int(last.delivered - before.delivered), resent
 }
 
+// TakeWritten implements access.Gauged.
+func (p *Port) TakeWritten() int { return int(p.written.Swap(0)) }
+
 // Backlog implements access.Gauged.
 func (p *Port) Backlog() (wait time.Duration, choked bool) {
 	p.mu.Lock()

@@ -107,7 +107,11 @@ func (a *Attempt) assign(now time.Time) {
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 && xWindow > 0 {
 			pace = min(pace, c.pace*xWindow)
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds() * min(1, xRamp+(1-xRamp)*now.Sub(a.begun).Seconds()/0.4)
+		onLinks := pace * (2*latency + lookahead).Seconds()
+		if t := now.Sub(a.begun).Seconds(); t < xB+xC {
+			onLinks *= xRamp + (1-xRamp)*max(t-xB, 0)/max(xC, 1e-3)
+			j.host.sender.TickBy(now.Add(meterEvery))
+		}
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -153,29 +157,22 @@ func (o *Op) assign(now time.Time, upTo int) {
 	choose, how := o.treesFor(now)
 	for o.assigned < upTo {
 		first, chosen := o.assigned, []*schedule.Trees(nil)
+		body := how.append(nil)
 		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
-			chosen = append(chosen, choose(&o.slices[o.inTurn(o.assigned)]))
+			t := choose(&o.slices[o.inTurn(o.assigned)])
+			chosen, body = append(chosen, t), t.Append(body)
 		}
-		o.giveTrees(now, first, chosen, how)
-	}
-}
-
-// giveTrees tells every member the trees of some slices, from one turn on.
-func (o *Op) giveTrees(now time.Time, first int, chosen []*schedule.Trees, how modes) {
-	body := how.append(nil)
-	for _, t := range chosen {
-		body = t.Append(body)
-	}
-	o.tellMembers(now, kindAssign, first, body)
-	for i, t := range chosen {
-		o.setTrees(now, o.inTurn(first+i), t, how)
+		o.tellMembers(now, kindAssign, first, body)
+		for i, t := range chosen {
+			o.setTrees(now, o.inTurn(first+i), t, how)
+		}
 	}
 }
 
 // tellMembers is for a leader.
 func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
 	m := o.message(kind, slice)
-	m.Body, m.again = body, kind == kindAssign && len(body) > 2 && o.slices[o.inTurn(slice)].again
+	m.Body = body
 	for rank := 1; rank < len(o.attempt.job.sites); rank++ {
 		o.attempt.send(now, rank, m, transport.Message{Class: wire.Control})
 	}
@@ -198,10 +195,6 @@ func (j *Job) plannedModes() modes {
 	return modes{edge, edge}
 }
 
-// fitted reports whether the operation takes the plan's trees, fitted to its hosts, unless little work is left.
-func (o *Op) fitted() bool {
-	return o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && !o.direct && o.attempt.job.cfg.Schedule != Ring
-}
 
 // treesFor decides what kind of trees an operation's next slices get.
 func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how modes) {
@@ -226,7 +219,7 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 		return func(sl *slice) *schedule.Trees { return schedule.Star(rooted(sl, centre), n) }, how
 	case o.spec.multipliesFloats():
 		return stars, how
-	case o.fitted():
+	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
 			return f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size))
@@ -252,7 +245,7 @@ func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
 	j := o.attempt.job
 	r := wire.NewReader(m.Body)
 	how := modes{transport.Mode(r.U8()), transport.Mode(r.U8())}
-	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes || (m.again && (!o.fitted() || o.residual != nil)) {
+	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
 		return transport.Invalid
 	}
 	for turn := int(m.slice); r.Len() > 0; turn++ {
@@ -264,10 +257,7 @@ func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
 		if o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root {
 			return transport.Invalid
 		}
-		if m.again && !o.redo(now, i) {
-			break
-		}
-		if o.slices[i].trees == nil && o.slices[i].again == m.again {
+		if o.slices[i].trees == nil {
 			o.setTrees(now, i, t, how)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 
 const (
 	// retell is the change in a capacity that is worth a message.
-	retell = 1.08
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
 )
@@ -41,7 +40,7 @@ func (h *Host) behind(now time.Time) bool {
 		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
 }
 
-// followCapacity measures this host, tells the others, and gives up work that it has no time for.
+// followCapacity measures this host, and tells the others.
 func (a *Attempt) followCapacity(now time.Time) {
 	j, m := a.job, &a.job.host.meter
 	if len(j.sites) <= 2 || a.pending == 0 { // two members can take nothing off each other
@@ -58,14 +57,11 @@ func (a *Attempt) followCapacity(now time.Time) {
 	}
 	a.looked = now
 	a.tellCapacity(now, m.capacity)
-	if m.capacity > 0 && xWithdraw > 0 {
-		a.shed(now, m.capacity)
-	}
 }
 
 func (a *Attempt) tellCapacity(now time.Time, rate float64) {
 	j, t := a.job, &a.told
-	if own := j.capacities[j.host.sender.Self()]; rate > t.rate*retell || rate < t.rate/retell || (t.hosts == nil && own.rate > 0) {
+	if own := j.capacities[j.host.sender.Self()]; rate > t.rate*xRetell || rate < t.rate/xRetell || (t.hosts == nil && own.rate > 0) {
 		*t = telling{rate: rate, hosts: map[mesh.Host]bool{}}
 		j.capacities[j.host.sender.Self()] = capacity{rate: rate, serial: own.serial + 1, heard: now}
 	}
@@ -100,6 +96,7 @@ type column struct {
 	limited mesh.SiteSet           // the ranks that have met their limits
 	rates   [mesh.MaxSites]float64 // by rank; infinite for the others
 	share   float64                // of the links
+	slack bool
 	pace    float64                // the fastest that they can all-reduce together, on those
 }
 
@@ -119,6 +116,7 @@ func (a *Attempt) column(now time.Time, group uint32) (c column) {
 		c.share = a.partOfSite(now)
 		// Each host passes every slice once each way, and all together 2(n-1) times.
 		c.pace = max(min(c.share*rate, slowest, all/float64(2*(n-1))), 1)
+		c.slack = c.pace < xStar*c.share*rate && c.limited.Len() < n
 	}
 	return c
 }

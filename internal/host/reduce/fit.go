@@ -73,7 +73,10 @@ func (f *fitter) cross(from, to int, bytes float64) {
 
 // fit returns the trees for a slice in place of the planned ones, and counts them.
 func (f *fitter) fit(t *schedule.Trees, bytes float64) *schedule.Trees {
-	if f.limited != 0 && f.job.cfg.Reproducible {
+	if f.slack {
+		t = schedule.Star(t.Root, len(t.Reduce))
+	}
+	if f.slack || (f.limited != 0 && f.job.cfg.Reproducible) {
 		t = f.moveStar(t, bytes)
 	}
 	f.count(t, bytes)
@@ -125,7 +128,11 @@ func (f *fitter) relieve(root int, planned []mesh.Site, way int, bytes float64) 
 		child, adopter, soonest := -1, -1, math.Inf(1)
 		for c, p := range parents {
 			late := f.finish(int(p), way, 0)
-			if c == root || late <= f.loads.bytes/f.pace {
+			if f.slack && c != root {
+				from, to := edge(c, int(p))
+				late = max(late, f.linkFinish(from, to, 0))
+			}
+			if c == root || late <= xMargin*f.loads.bytes/f.pace {
 				continue
 			}
 			for q := range parents {
@@ -135,7 +142,7 @@ func (f *fitter) relieve(root int, planned []mesh.Site, way int, bytes float64) 
 				}
 				from, to := edge(c, q)
 				at := max(f.finish(q, way, bytes), f.linkFinish(from, to, bytes))
-				if cost := at + xA*float64(depth)*bytes/f.pace; at < late && cost < soonest {
+				if cost := max(at, xDue*f.loads.bytes/f.pace) + xA*float64(depth)*bytes/f.pace; at < late && cost < soonest {
 					child, adopter, soonest = c, q, cost
 				}
 			}
@@ -179,6 +186,9 @@ func (f *fitter) moveStar(t *schedule.Trees, bytes float64) *schedule.Trees {
 		if at < soonest {
 			root, soonest = q, at
 		}
+	}
+	if f.slack {
+		return schedule.Star(root, n)
 	}
 	spread := slices.Clone(t.Spread)
 	for below, at := root, root; ; below, at = at, int(t.Spread[at]) {

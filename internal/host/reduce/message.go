@@ -16,9 +16,8 @@ const (
 	KindHeard               // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
 	kindOpening             // leader to member: how to begin the group's next step. See opening.go
 	kindCapacity            // member to member: a serial, and the bytes a second that my host can carry. See capacity.go
-	kindWithdraw            // member to leader: I will not sum so many slices from this one on by their first trees. See withdraw.go
 
-	headSize = wire.MessageOverhead + 63
+	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46
 )
 
@@ -39,7 +38,6 @@ type Message struct {
 	slice      uint32
 	trees      uint32       // a hash of the slice's trees, as the sender has them
 	ranks      mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
-	again      bool         // it is for the slice's second trees
 	overloaded bool         // the sender is, or has heard as a leader that a member is: see overload.go
 	Body       []byte       // of a partial sum or a result: a chunk of package codec
 
@@ -54,7 +52,7 @@ func (m *Message) AppendHead(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.Kind), m.Job), m.View), m.Step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.Group), m.Index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.past), m.slice), m.trees), uint32(m.ranks))
-	return draft.End(wire.AppendBool(wire.AppendBool(b, m.overloaded), m.again))
+	return draft.End(wire.AppendBool(b, m.overloaded))
 }
 
 func (s Spec) append(b []byte) []byte {
@@ -67,9 +65,9 @@ func Decode(payload []byte) (Message, error) {
 	outside := r.Enter()
 	m := Message{Kind: r.U8(), Job: r.U64(), Name: Name{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec: Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool(), again: r.Bool()}
+		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.Body = r.Rest()
-	r.Require(m.Kind >= kindBegun && m.Kind <= kindWithdraw && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.Kind >= kindBegun && m.Kind <= kindCapacity && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -61,11 +61,21 @@ func (f *flow) rate(since time.Time) float64 {
 	return 0
 }
 
+func (f *flow) bytesSince(since time.Time) int {
+	for i := range f.marks.Len() {
+		if first := f.marks.At(i); !first.at.Before(since) {
+			return f.last.bytes - first.bytes
+		}
+	}
+	return 0
+}
+
 // meter measures its host. The zero value has seen no limit.
 type meter struct {
 	in, out  flow
 	capacity float64 // bytes a second each way; 0 for no limit
 	measured float64 // what that was when the host was last behind
+	age time.Duration
 	sampled  time.Time
 	behind   time.Time // since when; zero if it is not
 }
@@ -87,16 +97,35 @@ func (m *meter) sample(now time.Time, written int, behind bool) {
 	if behind {
 		since = m.behind
 	}
-	switch rate := max(m.in.rate(since), m.out.rate(since.Add(queueLead))); {
+	const jump = 1.4
+	settled := now.Sub(m.behind) >= settleTime
+	rate := m.in.rate(since)
+	if behind {
+		rate = max(rate, m.out.rate(since.Add(queueLead)))
+	}
+	switch {
+	case rate == 0 && behind && m.capacity == 0 && knobProv > 0: // a first word, since a leader is giving out work meanwhile
+		m.capacity = float64(max(m.in.bytesSince(since), m.out.bytesSince(since))+wire.ChunkSize) / now.Sub(since).Seconds()
+		m.measured = m.capacity
 	case rate == 0:
-	case behind && (m.capacity == 0 || now.Sub(m.behind) >= settleTime):
-		m.capacity, m.measured = rate, rate
-	case behind:
-		m.capacity = max(m.measured, rate)
-	case m.capacity > 0:
-		m.capacity = max(m.capacity*math.Exp2(min(elapsed, settleTime).Seconds()/xGrow), rate)
-		if m.capacity > mostGrowth*m.measured {
-			m.capacity = 0
+	case rate > m.capacity*jump && m.capacity > 0 && !behind:
+		m.capacity = rate
+	case !behind:
+		m.capacity *= math.Exp2(min(elapsed, settleTime).Seconds() / xGrow)
+	case m.capacity == 0, m.age < settleTime, settled && (rate > m.measured*jump || rate < m.measured/jump):
+		if m.age >= settleTime || m.capacity == 0 {
+			m.age = 0
 		}
+		m.age += min(elapsed, settleTime)
+		m.capacity, m.measured = rate, rate
+	case settled:
+		m.age += elapsed
+		m.measured += (rate - m.measured) * elapsed.Seconds() / min(m.age-settleTime/2, time.Duration(xMem*1e9)).Seconds()
+		m.capacity = m.measured
+	case m.capacity < m.measured*jump || rate < m.measured*jump:
+		m.capacity = m.measured
+	}
+	if m.capacity > mostGrowth*m.measured {
+		m.capacity, m.age = 0, 0
 	}
 }

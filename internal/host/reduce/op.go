@@ -106,8 +106,6 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return transport.Used
 	case kindCapacity: // Admit has taken it
 		return transport.Used
-	case kindWithdraw:
-		return o.takeWithdrawal(now, m)
 	case kindOpening:
 		return o.takeOpening(m)
 	case kindAssign:

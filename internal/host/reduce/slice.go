@@ -27,8 +27,6 @@ type slice struct {
 	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []arrival     // by sender, until summed
 	result   *arrival      // if it came before the trees
-	up       *outgoing     // its partial sum, once that has been sent
-	again    bool          // a member has withdrawn from its first trees
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
@@ -72,15 +70,6 @@ func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {
 	case len(m.Body) > codec.MaxHead+sl.size, m.Kind == kindPartial && !o.spec.reduces(),
 		m.Kind == kindResult && !(o.spec.spreads() && sl.isFor(o.attempt.job.rank)):
 		return transport.Invalid
-	case m.again && (!o.fitted() || o.residual != nil):
-		return transport.Invalid
-	case m.again && !o.redo(now, int(m.slice)):
-		return transport.Used
-	case m.again != sl.again:
-		if m.Kind == kindResult {
-			o.broken(now, m.from, int(m.slice), "a result came by trees that a member had withdrawn from")
-		}
-		return transport.Used
 	case m.Kind == kindResult && (sl.finished || sl.result != nil):
 		return transport.Repeated
 	case m.Kind == kindResult:
@@ -108,7 +97,14 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	}
 	a.treeless -= o.spec.work(sl.size)
 	sl.perHop = a.headStart(now, how)
-	o.expect(sl, sl.expected)
+	if o.spec.reduces() && t.Root != j.rank {
+		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
+	}
+	for rank, site := range j.sites {
+		if o.spec.spreads() && sl.isFor(rank) && t.SpreadsTo(j.rank, rank) {
+			*a.backlog(site, how.spread) += uint64(sl.expected)
+		}
+	}
 	if !o.spec.reduces() && t.Root == j.rank {
 		o.originate(now, i)
 	}
@@ -118,19 +114,6 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 		task.queue()
 	}
 	o.advance(now, i)
-}
-
-// expect adds to the backlogs, for each chunk of a slice that this member has yet to make.
-func (o *Op) expect(sl *slice, bytes int) {
-	a, j, t, how := o.attempt, o.attempt.job, sl.trees, sl.modes
-	if o.spec.reduces() && t.Root != j.rank && sl.up == nil {
-		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(bytes)
-	}
-	for rank, site := range j.sites {
-		if o.spec.spreads() && sl.isFor(rank) && t.SpreadsTo(j.rank, rank) {
-			*a.backlog(site, how.spread) += uint64(bytes)
-		}
-	}
 }
 
 // result returns where in dst a slice's result belongs.
@@ -286,7 +269,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 
 func (o *Op) chunk(kind uint8, i int) Message {
 	m := o.message(kind, i)
-	m.trees, m.again = o.slices[i].trees.Hash, o.slices[i].again
+	m.trees = o.slices[i].trees.Hash
 	return m
 }
 

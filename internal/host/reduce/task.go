@@ -26,8 +26,7 @@ type Task struct {
 	finish func(*Task, time.Time)
 	op     *Op
 	lease  *Lease
-	made   time.Time
-	again  bool             // as its slice was then
+	made time.Time
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any
@@ -99,7 +98,7 @@ func (o *Op) newTask(run func(*Task, *codec.Worker), finish func(*Task, time.Tim
 func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
 	t := o.newTask(run, finish)
 	t.sum.Slice, t.clock = o.coding(now, i), o.attempt.job.host.Clock
-	t.made, t.again = now, o.slices[i].again
+	t.made = now
 	return t
 }
 
@@ -221,7 +220,6 @@ func (t *Task) sendOn(now time.Time) {
 		o.damaged(now, j.rank, i, t.err)
 	case t.err != nil:
 		o.damaged(now, t.inputs[t.culprit].from, i, t.err)
-	case t.again != sl.again: // it has been withdrawn from since
 	case t.ranks == 0 || sl.trees.Root == j.rank:
 		o.spread(now, i, &t.out)
 	default:
@@ -230,9 +228,9 @@ func (t *Task) sendOn(now time.Time) {
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
 		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		sl.up = o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
+		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
 		if o.onlyFeeds() {
-			sl.up.work = o.spec.work(sl.size)
+			sent.work = o.spec.work(sl.size)
 		}
 	}
 }

@@ -195,7 +195,6 @@ func (j *Job) plannedModes() modes {
 	return modes{edge, edge}
 }
 
-
 // treesFor decides what kind of trees an operation's next slices get.
 func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how modes) {
 	a, j := o.attempt, o.attempt.job

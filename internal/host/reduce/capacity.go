@@ -36,7 +36,7 @@ type telling struct {
 // behind reports whether chunks are waiting for this host: at its ports, at its relays, or for its workers.
 func (h *Host) behind(now time.Time) bool {
 	self := h.sender.Self()
-	return h.access.OwnLag(self.ID).Choked || h.access.Table.Lag(self).Wait >= access.NotableWait ||
+	return h.access.Backlogged() || (xWithdraw > 0 && h.access.Table.Lag(self).Wait >= access.NotableWait) ||
 		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
 }
 
@@ -47,7 +47,7 @@ func (a *Attempt) followCapacity(now time.Time) {
 		return
 	}
 	if now.Sub(m.sampled) >= meterEvery {
-		m.sample(now, j.host.access.TakeWritten(), j.host.behind(now))
+		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
 		if xLog > 0 && m.capacity > 0 && now.Sub(a.looked) >= 0 {
 			fmt.Printf("LOG %.2f step %d %v cap %.2f behind %v in %.2f out %.2f missing %.1f lag %v\n", now.Sub(a.begun).Seconds(), a.step, j.host.sender.Self(), m.capacity/1e6, !m.behind.IsZero(), float64(m.in.last.bytes)/1e6, float64(m.out.last.bytes)/1e6, float64(a.missing)/1e6, j.host.access.Table.Lag(j.host.sender.Self()).Wait)
 		}
@@ -96,8 +96,8 @@ type column struct {
 	limited mesh.SiteSet           // the ranks that have met their limits
 	rates   [mesh.MaxSites]float64 // by rank; infinite for the others
 	share   float64                // of the links
-	slack bool
-	pace    float64                // the fastest that they can all-reduce together, on those
+	slack   bool
+	pace    float64 // the fastest that they can all-reduce together, on those
 }
 
 func (a *Attempt) column(now time.Time, group uint32) (c column) {

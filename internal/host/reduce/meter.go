@@ -75,7 +75,7 @@ type meter struct {
 	in, out  flow
 	capacity float64 // bytes a second each way; 0 for no limit
 	measured float64 // what that was when the host was last behind
-	age time.Duration
+	age      time.Duration
 	sampled  time.Time
 	behind   time.Time // since when; zero if it is not
 }
@@ -99,10 +99,7 @@ func (m *meter) sample(now time.Time, written int, behind bool) {
 	}
 	const jump = 1.4
 	settled := now.Sub(m.behind) >= settleTime
-	rate := m.in.rate(since)
-	if behind {
-		rate = max(rate, m.out.rate(since.Add(queueLead)))
-	}
+	rate := max(m.in.rate(since), m.out.rate(since))
 	switch {
 	case rate == 0 && behind && m.capacity == 0 && knobProv > 0: // a first word, since a leader is giving out work meanwhile
 		m.capacity = float64(max(m.in.bytesSince(since), m.out.bytesSince(since))+wire.ChunkSize) / now.Sub(since).Seconds()

@@ -26,7 +26,7 @@ type Task struct {
 	finish func(*Task, time.Time)
 	op     *Op
 	lease  *Lease
-	made time.Time
+	made   time.Time
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any

@@ -198,9 +198,9 @@ func (p *pipe) TakeLosses() (delivered, resent int) {
 	return delivered, resent
 }
 
-// TakeWritten implements access.Gauged.
-func (p *pipe) TakeWritten() (bytes int) {
-	bytes, p.written = p.written, 0
+// TakeCarried implements access.Gauged.
+func (p *pipe) TakeCarried() (bytes int) {
+	bytes, p.carried = p.carried, 0
 	return bytes
 }
 

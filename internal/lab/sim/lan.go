@@ -42,7 +42,7 @@ type pipe struct {
 	inCards           int // bytes
 	cardWait          time.Duration
 	delivered, resent int // packets
-	written           int // bytes
+	carried           int // bytes
 }
 
 func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
@@ -79,7 +79,6 @@ func (p *pipe) Send(f *wire.Frame) bool {
 func (p *pipe) transmit(f *wire.Frame, wait time.Duration) {
 	w := p.from.world
 	p.frames.Push(f)
-	p.written += len(f.B)
 	wait += p.lateness(len(f.B))
 	p.free = max(p.free, w.now+wait) + seconds(float64(len(f.B))/lanRate)
 	p.to.after(p.free-w.now+lanDelay, p.arrive)
@@ -98,6 +97,7 @@ func (p *pipe) release() {
 			f.Release()
 			continue
 		}
+		p.carried += len(f.B)
 		p.to.usage.lanIn += len(f.B)
 		p.to.usage.frames++
 		w.note(xxh3.Hash(f.B[:min(len(f.B), 64)]))
@@ -176,7 +176,7 @@ func (a *attachment) serve(far *process) {
 	far.after(0, func() { client = core.Attach(far.now(), clientRoles[a.role], uint16(a.id), down) })
 	a.attach(id, up)
 
-	// The relay reads what was written before it learns of the end.
+	// The relay reads what was carried before it learns of the end.
 	detach := func() {
 		up.closed = true
 		core.Detach(client)

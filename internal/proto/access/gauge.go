@@ -10,8 +10,8 @@ import (
 type Gauged interface {
 	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
 	TakeLosses() (delivered, resent int)
-	// TakeWritten returns the bytes that have left its queues since it was last called.
-	TakeWritten() int
+	// TakeCarried returns the bytes that have reached the far machine since it was last called.
+	TakeCarried() int
 	// Backlog returns how long chunks now take to cross, and whether the network is
 	// the cause. A connection that has stopped altogether has no backlog.
 	Backlog() (wait time.Duration, choked bool)
@@ -60,12 +60,27 @@ func (s *Set) OwnLag(host uint16) mesh.Lag {
 	return lag
 }
 
-// TakeWritten is Gauged.TakeWritten for all the connections together.
-func (s *Set) TakeWritten() (bytes int) {
+// TakeCarried is Gauged.TakeCarried for all the connections together.
+func (s *Set) TakeCarried() (bytes int) {
 	for _, r := range s.relays {
 		if gauged, ok := r.port.(Gauged); ok {
-			bytes += gauged.TakeWritten()
+			bytes += gauged.TakeCarried()
 		}
 	}
 	return bytes
+}
+
+// Backlogged reports whether chunks wait in most of the connections, so that no one relay is the cause.
+func (s *Set) Backlogged() bool {
+	var waiting, all int
+	for _, r := range s.relays {
+		if r.port == nil || r.sick {
+			continue
+		}
+		all++
+		if wait, _ := Backlog(r.port); wait > 0 {
+			waiting++
+		}
+	}
+	return waiting >= min(2, max(all, 1))
 }

@@ -26,6 +26,7 @@ type reading struct {
 type gauge struct {
 	last, taken reading
 	choked      bool
+	acked       uint64 // bytes, at the last TakeCarried
 }
 
 func (g *gauge) record(r reading) {
@@ -45,8 +46,15 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	return int(last.delivered - before.delivered), resent
 }
 
-// TakeWritten implements access.Gauged.
-func (p *Port) TakeWritten() int { return int(p.written.Swap(0)) }
+// TakeCarried implements access.Gauged. It asks the kernel, since the writer's last reading may be 40 ms old.
+func (p *Port) TakeCarried() int {
+	acked := rawio.TCPInfo(p.conn.Socket()).Bytes_acked
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.gauge.acked
+	p.gauge.acked = max(acked, before) // a connection that has closed says 0
+	return int(p.gauge.acked - before)
+}
 
 // Backlog implements access.Gauged.
 func (p *Port) Backlog() (wait time.Duration, choked bool) {

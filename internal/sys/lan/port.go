@@ -32,9 +32,8 @@ var processMemory atomic.Int64
 
 // Port is a connection with a bounded queue of frames to write. It is an access.Port.
 type Port struct {
-	conn    *secure.Conn
-	wake    drive.Signal
-	written atomic.Int64
+	conn *secure.Conn
+	wake drive.Signal
 
 	mu     sync.Mutex // last in the lock order
 	queues [wire.Classes]fifo.Queue[queued]
@@ -119,9 +118,6 @@ func (p *Port) write(ctx context.Context) {
 		batch = p.take(batch[:0])
 		if len(batch) > 0 {
 			open = p.conn.WriteFrames(batch...) == nil
-			for _, f := range batch {
-				p.written.Add(int64(f.Size()))
-			}
 			release(batch)
 			p.measure()
 			continue

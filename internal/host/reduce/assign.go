@@ -14,6 +14,9 @@ const (
 	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
 	// starve all the others; more commits slices to a plan that will be out of date.
 	lookahead = 300 * time.Millisecond
+	// A large step begins with firstWindow of that, and then takes openTime to reach the whole: see slowStart.
+	firstWindow = 0.3
+	openTime    = 100 * time.Millisecond
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
@@ -38,8 +41,7 @@ func (m modes) append(b []byte) []byte { return append(b, byte(m.reduce), byte(m
 func (a *Attempt) lead(now time.Time, o *Op) {
 	switch {
 	case o.name.Index == 0 && a.job.usesOpenings():
-		a.unoffered = append(a.unoffered, o)
-		a.offerOpenings(now)
+		o.offerOpening(now)
 	case o.assigned > 0 && !o.addedEverywhere(): // or members that have no such operation might never hear of it
 		o.tellMembers(now, kindAssign, 0, modes{}.append(nil))
 	}
@@ -103,15 +105,8 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		pace := a.partOfSite(now) * rate
-		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 && xWindow > 0 {
-			pace = min(pace, c.pace*xWindow)
-		}
-		onLinks := pace * (2*latency + lookahead).Seconds()
-		if t := now.Sub(a.begun).Seconds(); t < xB+xC {
-			onLinks *= xRamp + (1-xRamp)*max(t-xB, 0)/max(xC, 1e-3)
-			j.host.sender.TickBy(now.Add(meterEvery))
-		}
+		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
+		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -136,6 +131,23 @@ func (a *Attempt) assign(now time.Time) {
 			a.waiting = a.waiting[1:]
 		}
 	}
+}
+
+// slowStart returns the part of its window that a leader may use. The whole is over half of a usual step, and sums cannot be called
+// back. So it gives out only enough to fill the links, until a host that has become slow has had time to find that and say so.
+func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
+	if a.surged.IsZero() {
+		if len(a.job.sites) <= 2 || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+			return 1
+		}
+		a.surged = now
+	}
+	opened := (now.Sub(a.surged) - leastSpan - latency/3).Seconds() / openTime.Seconds()
+	if opened >= 1 {
+		return 1
+	}
+	a.job.host.sender.TickBy(now.Add(meterEvery))
+	return firstWindow + (1-firstWindow)*max(opened, 0)
 }
 
 // deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at

@@ -44,7 +44,6 @@ type Attempt struct {
 	sealed     bool
 	spoilt     bool // a check has failed here
 	lease      Lease
-	dbg        [5]float64 //DBG1
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
@@ -55,15 +54,14 @@ type Attempt struct {
 	earlyReviews []earlyReview
 	reviewing    int // tasks that read results
 	told         telling
-	looked       time.Time // at this host's capacity
 
 	// At a leader.
 	loads      loads
-	offered    loads // the same, of the next step's openings
-	unoffered  []*Op // the first of each group whose opening has yet to be sent
-	waiting    []*Op // with slices that have no trees yet
-	unready    []*Op // that some member may not have begun
-	ring       []int // its order, once chosen
+	offered    loads     // the same, of the next step's openings
+	surged     time.Time // when it first had more to assign than its first window
+	waiting    []*Op     // with slices that have no trees yet
+	unready    []*Op     // that some member may not have begun
+	ring       []int     // its order, once chosen
 	unassigned int
 	unwindowed int // bytes of slices that have had trees with no regard to the links' pace
 	unheard    int // work that its own results say nothing of, until its chunks are acknowledged
@@ -112,7 +110,6 @@ func (a *Attempt) Advance(now time.Time) {
 	a.now = now
 	a.followCapacity(now)
 	a.assign(now)
-	a.offerOpenings(now)
 	a.review(now)
 }
 
@@ -148,7 +145,7 @@ func (a *Attempt) AddWork(w *mesh.Work) (unassigned, outstanding uint64) {
 
 // Stop ends all its work. When it returns no worker and no port is touching its buffers, and none will.
 func (a *Attempt) Stop() {
-	a.waiting, a.unoffered, a.unreviewed, a.earlyReviews = nil, nil, nil, nil
+	a.waiting, a.unreviewed, a.earlyReviews = nil, nil, nil
 	a.lease.End()
 	a.job.host.tasks.dropEnded()
 	for out := range a.unacked { // in any order
@@ -162,20 +159,6 @@ func (a *Attempt) Stop() {
 
 // Commit passes on to the job's later attempts what this one has left for them. Every member must do so, or none.
 func (a *Attempt) Commit() {
-	if xLog > 0 && a.job.rank == 0 { //DBG
-		s, again := "", 0
-		for rank := range a.job.sites {
-			l := a.loads.hosts[a.job.placement.Host(a.ops[0].name.Group, rank)]
-			s += fmt.Sprintf(" %.2f/%.2f", l[0]/a.loads.bytes, l[1]/a.loads.bytes)
-		}
-		for _, o := range a.ops {
-			again += o.redone
-		}
-		fmt.Println("LOAD", a.step, a.job.host.sender.Self(), a.loads.bytes, s, again, len(a.ops))
-	}
-	if xLog > 0 {
-		fmt.Printf("REAL %d %v in %.2f+%.2f out %.2f+%.2f done %.2f cap %.2f\n", a.step, a.job.host.sender.Self(), a.dbg[0]/1e6, a.dbg[1]/1e6, a.dbg[2]/1e6, a.dbg[3]/1e6, a.dbg[4], a.job.host.meter.capacity/1e6)
-	} //GBD
 	a.advanceResiduals()
 	a.adoptOpenings()
 }

@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -11,12 +10,15 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A host that has met its limit (meter.go) tells the members of its groups. The table would take twice as long.
+// A host that has met its limit (meter.go) tells the members of its groups. The table would bring that later.
 
 const (
 	// retell is the change in a capacity that is worth a message.
+	retell = 1.04
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
+	// While some host of a group has no limit, the others are given only headroom of theirs. A first measure may be that far out.
+	headroom = 0.75
 )
 
 // capacity is what a host has last said of its own.
@@ -36,7 +38,7 @@ type telling struct {
 // behind reports whether chunks are waiting for this host: at its ports, at its relays, or for its workers.
 func (h *Host) behind(now time.Time) bool {
 	self := h.sender.Self()
-	return h.access.Backlogged() || (xWithdraw > 0 && h.access.Table.Lag(self).Wait >= access.NotableWait) ||
+	return h.access.Backlogged() || h.access.Table.Lag(self).Wait >= access.NotableWait ||
 		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
 }
 
@@ -48,22 +50,16 @@ func (a *Attempt) followCapacity(now time.Time) {
 	}
 	if now.Sub(m.sampled) >= meterEvery {
 		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
-		if xLog > 0 && m.capacity > 0 && now.Sub(a.looked) >= 0 {
-			fmt.Printf("LOG %.2f step %d %v cap %.2f behind %v in %.2f out %.2f missing %.1f lag %v\n", now.Sub(a.begun).Seconds(), a.step, j.host.sender.Self(), m.capacity/1e6, !m.behind.IsZero(), float64(m.in.last.bytes)/1e6, float64(m.out.last.bytes)/1e6, float64(a.missing)/1e6, j.host.access.Table.Lag(j.host.sender.Self()).Wait)
-		}
 	}
-	if now.Sub(a.looked) < meterEvery {
-		return
-	}
-	a.looked = now
 	a.tellCapacity(now, m.capacity)
 }
 
 func (a *Attempt) tellCapacity(now time.Time, rate float64) {
 	j, t := a.job, &a.told
-	if own := j.capacities[j.host.sender.Self()]; rate > t.rate*xRetell || rate < t.rate/xRetell || (t.hosts == nil && own.rate > 0) {
+	self := j.host.sender.Self()
+	if own := j.capacities[self]; rate > t.rate*retell || rate < t.rate/retell || (t.hosts == nil && own.rate > 0) {
 		*t = telling{rate: rate, hosts: map[mesh.Host]bool{}}
-		j.capacities[j.host.sender.Self()] = capacity{rate: rate, serial: own.serial + 1, heard: now}
+		j.capacities[self] = capacity{rate: rate, serial: own.serial + 1, heard: now}
 	}
 	for ; t.hosts != nil && t.ops < len(a.ops); t.ops++ {
 		o := a.ops[t.ops]
@@ -74,7 +70,7 @@ func (a *Attempt) tellCapacity(now time.Time, rate float64) {
 			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && !t.hosts[h] {
 				t.hosts[h] = true
 				m := o.message(kindCapacity, 0)
-				m.Body = wire.AppendNumbers(nil, j.capacities[j.host.sender.Self()].serial, uint64(t.rate))
+				m.Body = wire.AppendNumbers(nil, j.capacities[self].serial, uint64(t.rate))
 				a.send(now, rank, m, transport.Message{Class: wire.Control})
 			}
 		}
@@ -91,32 +87,39 @@ func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	return r.Err() == nil
 }
 
-// column is what the hosts of one group can carry. Rates are bytes a second on the links, of this host's work.
+// column is what the hosts of one group can carry. Rates are bytes a second, of this host's work.
 type column struct {
 	limited mesh.SiteSet           // the ranks that have met their limits
 	rates   [mesh.MaxSites]float64 // by rank; infinite for the others
-	share   float64                // of the links
-	slack   bool
-	pace    float64 // the fastest that they can all-reduce together, on those
+	slowest float64
+
+	// These are known only if some rank is limited.
+	share    float64 // of the links
+	linkPace float64 // at which the hosts could all-reduce on that, if they had no limits
+	pace     float64 // and with theirs
 }
 
-func (a *Attempt) column(now time.Time, group uint32) (c column) {
+func (a *Attempt) column(now time.Time, group uint32) column {
 	j, n := a.job, len(a.job.sites)
-	slowest, all := math.Inf(1), 0.0
+	c, all := column{slowest: math.Inf(1)}, 0.0
 	for rank := range n {
 		c.rates[rank] = math.Inf(1)
 		if known := j.capacities[j.placement.Host(group, rank)]; known.rate > 0 && now.Sub(known.heard) < capacityLife {
 			c.limited = c.limited.With(mesh.Site(rank))
 			c.rates[rank] = known.rate * float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
 		}
-		slowest, all = min(slowest, c.rates[rank]), all+c.rates[rank]
+		c.slowest, all = min(c.slowest, c.rates[rank]), all+c.rates[rank]
 	}
-	if c.limited != 0 {
-		rate, _ := j.scheduler.Pace(now)
-		c.share = a.partOfSite(now)
-		// Each host passes every slice once each way, and all together 2(n-1) times.
-		c.pace = max(min(c.share*rate, slowest, all/float64(2*(n-1))), 1)
-		c.slack = c.pace < xStar*c.share*rate && c.limited.Len() < n
+	if c.limited == 0 {
+		return c
+	}
+	rate, _ := j.scheduler.Pace(now)
+	c.share = a.partOfSite(now)
+	c.linkPace = c.share * rate
+	// Each host passes every slice once each way, and all together 2(n-1) times.
+	c.pace = max(min(c.linkPace, c.slowest, all/float64(2*(n-1))), 1)
+	for rank := 0; rank < n && c.limited.Len() < n; rank++ {
+		c.rates[rank] = max(c.rates[rank]*headroom, c.slowest)
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,144 +20,218 @@ const (
 	outward        // results, to them
 )
 
-// loads is the bytes that a leader has given out.
+const (
+	// Below starPace of the links' pace, slices begin as stars and not as the plan's trees. The links then have
+	// time to spare, and each hop after the slow host is a wait at both ends of the step.
+	starPace = 0.7
+	// Parents that would finish within nearlyDue of the column's time count alike, but for hopCost slices for each hop from the root.
+	nearlyDue = 0.9
+	hopCost   = 3
+)
+
+// loads is the bytes that a leader has given out. The zero value has none.
 type loads struct {
 	bytes float64
-	hosts map[mesh.Host]*[2]float64
+	hosts map[mesh.Host]*[2]float64 // by way
 	links []float64                 // by pair of ranks
-	sites [2][mesh.MaxSites]float64 // by rank
+	sites [mesh.MaxSites][2]float64 // by rank and way
 }
 
-// fitter fits trees to one group's hosts.
-type fitter struct {
-	column
-	job   *Job
-	table mesh.Table
-	loads *loads
-	hosts [mesh.MaxSites]*[2]float64
+// groupLoads is loads, for the hosts of one group.
+type groupLoads struct {
+	*loads
+	ranks  int
+	byRank [mesh.MaxSites]*[2]float64
 }
 
-func (a *Attempt) fitter(now time.Time, group uint32, l *loads) *fitter {
-	j, n := a.job, len(a.job.sites)
-	if l.hosts == nil {
-		l.hosts, l.links = map[mesh.Host]*[2]float64{}, make([]float64, n*n)
+func (l *loads) of(j *Job, group uint32) *groupLoads {
+	g := &groupLoads{loads: l, ranks: len(j.sites)}
+	if len(l.links) != g.ranks*g.ranks {
+		l.hosts, l.links = map[mesh.Host]*[2]float64{}, make([]float64, g.ranks*g.ranks)
 	}
-	f := &fitter{column: a.column(now, group), job: j, table: j.host.access.Table, loads: l}
-	for rank := range n {
+	for rank := range g.ranks {
 		h := j.placement.Host(group, rank)
 		if l.hosts[h] == nil {
 			l.hosts[h] = new([2]float64)
 		}
-		f.hosts[rank] = l.hosts[h]
+		g.byRank[rank] = l.hosts[h]
 	}
-	return f
+	return g
 }
 
-// count adds the bytes of a slice that takes some trees, or takes them off again.
-func (f *fitter) count(t *schedule.Trees, bytes float64) {
-	f.loads.bytes += bytes
+// count adds the bytes of a slice that takes some trees.
+func (g *groupLoads) count(t *schedule.Trees, bytes float64) {
+	g.bytes += bytes
 	for rank := range t.Reduce {
 		if rank != t.Root {
-			f.cross(rank, int(t.Reduce[rank]), bytes)
-			f.cross(int(t.Spread[rank]), rank, bytes)
+			g.add(edgeOf(rank, int(t.Reduce[rank]), inward), bytes)
+			g.add(edgeOf(rank, int(t.Spread[rank]), outward), bytes)
 		}
 	}
 }
 
-func (f *fitter) cross(from, to int, bytes float64) {
-	f.hosts[from][outward] += bytes
-	f.hosts[to][inward] += bytes
-	f.loads.sites[outward][from] += bytes
-	f.loads.sites[inward][to] += bytes
-	f.loads.links[from*len(f.job.sites)+to] += bytes
+// edge is between two ranks.
+type edge struct{ from, to int }
+
+func edgeOf(child, parent, way int) edge {
+	if way == inward {
+		return edge{child, parent}
+	}
+	return edge{parent, child}
+}
+
+func (g *groupLoads) add(e edge, bytes float64) {
+	g.byRank[e.from][outward] += bytes
+	g.byRank[e.to][inward] += bytes
+	g.sites[e.from][outward] += bytes
+	g.sites[e.to][inward] += bytes
+	g.links[e.from*g.ranks+e.to] += bytes
+}
+
+// fitter fits trees to one group's hosts. Its times are in seconds from the start of the step.
+type fitter struct {
+	column
+	*groupLoads
+	table    mesh.Table
+	members  []mesh.Site
+	starsUp  bool // sums must go straight to the root
+	fromStar bool // see starPace
+}
+
+func (a *Attempt) fitter(now time.Time, group uint32, l *loads) *fitter {
+	j := a.job
+	f := &fitter{column: a.column(now, group), groupLoads: l.of(j, group), table: j.host.access.Table, members: j.sites, starsUp: j.cfg.Reproducible}
+	f.fromStar = f.pace < starPace*f.linkPace && f.limited.Len() < f.ranks
+	return f
 }
 
 // fit returns the trees for a slice in place of the planned ones, and counts them.
 func (f *fitter) fit(t *schedule.Trees, bytes float64) *schedule.Trees {
-	if f.slack {
-		t = schedule.Star(t.Root, len(t.Reduce))
+	if f.limited == 0 {
+		f.count(t, bytes)
+		return t
 	}
-	if f.slack || (f.limited != 0 && f.job.cfg.Reproducible) {
-		t = f.moveStar(t, bytes)
+	if f.fromStar || f.starsUp {
+		switch root := f.starRoot(t.Root, bytes); {
+		case f.fromStar && f.linksAll(root):
+			t = schedule.Star(root, f.ranks)
+		case f.starsUp: // a star adds the same terms in the same order wherever its root is
+			t = schedule.TreesOf(root, schedule.Star(root, f.ranks).Reduce, rerooted(t.Spread, root))
+		}
 	}
 	f.count(t, bytes)
-	if f.limited == 0 {
-		return t
-	}
 	reduce := t.Reduce
-	if !f.job.cfg.Reproducible {
-		reduce = f.relieve(t.Root, t.Reduce, inward, bytes)
+	if !f.starsUp {
+		reduce = f.relieve(t.Reduce, inward, bytes)
 	}
-	spread := f.relieve(t.Root, t.Spread, outward, bytes)
-	if slices.Equal(reduce, t.Reduce) && slices.Equal(spread, t.Spread) {
-		return t
-	}
-	return schedule.TreesOf(t.Root, reduce, spread)
+	return schedule.TreesOf(t.Root, reduce, f.relieve(t.Spread, outward, bytes))
 }
 
-// finish returns when a host would have passed its load one way, and some bytes more.
-func (f *fitter) finish(rank, way int, more float64) float64 {
-	return (f.hosts[rank][way] + more) / f.rates[rank]
+// due returns when the column would finish what it has been given, at its pace.
+func (f *fitter) due() float64 { return f.bytes / f.pace }
+
+// hostFinish returns when a host would have passed its load one way, and some bytes more.
+func (f *fitter) hostFinish(rank, way int, more float64) float64 {
+	return (f.byRank[rank][way] + more) / f.rates[rank]
 }
 
-// linkFinish is finish for the column's share of an edge.
-func (f *fitter) linkFinish(from, to int, more float64) float64 {
-	a, b := f.job.sites[from], f.job.sites[to]
+// linkFinish is hostFinish for the column's share of a link, and of the uplinks at its ends. It is infinite if there is no link.
+func (f *fitter) linkFinish(e edge, more float64) float64 {
+	a, b := f.members[e.from], f.members[e.to]
 	if !f.table.Up(a, b) {
 		return math.Inf(1)
 	}
-	seconds := (f.loads.links[from*len(f.job.sites)+to] + more) / f.table[a].Links[b].CapacityOrAssumed()
+	seconds := (f.links[e.from*f.ranks+e.to] + more) / f.table[a].Links[b].CapacityOrAssumed()
 	if uplink := f.table[a].Uplink.Out; uplink > 0 {
-		seconds = max(seconds, (f.loads.sites[outward][from]+more)/uplink)
+		seconds = max(seconds, (f.sites[e.from][outward]+more)/uplink)
 	}
 	if uplink := f.table[b].Uplink.In; uplink > 0 {
-		seconds = max(seconds, (f.loads.sites[inward][to]+more)/uplink)
+		seconds = max(seconds, (f.sites[e.to][inward]+more)/uplink)
 	}
-	return xLink * seconds / f.share
+	return seconds / f.share
 }
 
-// relieve returns one tree of a slice that has been counted, with each child under a better parent if its own is overloaded.
-func (f *fitter) relieve(root int, planned []mesh.Site, way int, bytes float64) []mesh.Site {
-	parents := slices.Clone(planned)
-	edge := func(child, parent int) (from, to int) {
-		if way == inward {
-			return child, parent
-		}
-		return parent, child
+// linksAll reports whether a rank has a link of its own to and from every other.
+func (f *fitter) linksAll(rank int) bool {
+	hub := f.members[rank]
+	return !slices.ContainsFunc(f.members, func(site mesh.Site) bool {
+		return site != hub && !(f.table.Up(hub, site) && f.table.Up(site, hub))
+	})
+}
+
+// starRoot returns the planned root, or if a star would overload that, the one that would finish soonest.
+func (f *fitter) starRoot(root int, bytes float64) int {
+	sums := float64(f.ranks-1) * bytes
+	soonest := f.hostFinish(root, inward, sums)
+	if soonest <= f.due()+bytes/f.pace {
+		return root
 	}
-	for range 2 * len(parents) {
-		child, adopter, soonest := -1, -1, math.Inf(1)
-		for c, p := range parents {
-			late := f.finish(int(p), way, 0)
-			if f.slack && c != root {
-				from, to := edge(c, int(p))
-				late = max(late, f.linkFinish(from, to, 0))
-			}
-			if c == root || late <= xMargin*f.loads.bytes/f.pace {
-				continue
-			}
-			for q := range parents {
-				depth, apart := depthOutside(parents, q, c)
-				if !apart || q == int(p) {
-					continue
-				}
-				from, to := edge(c, q)
-				at := max(f.finish(q, way, bytes), f.linkFinish(from, to, bytes))
-				if cost := max(at, xDue*f.loads.bytes/f.pace) + xA*float64(depth)*bytes/f.pace; at < late && cost < soonest {
-					child, adopter, soonest = c, q, cost
-				}
+	for other := range f.ranks {
+		at := f.hostFinish(other, inward, sums)
+		for child := range f.ranks {
+			if link := f.linkFinish(edge{child, other}, bytes); !math.IsInf(link, 1) { // any other is routed
+				at = max(at, link)
 			}
 		}
-		if child < 0 {
-			break
+		if at < soonest {
+			root, soonest = other, at
 		}
-		from, to := edge(child, int(parents[child]))
-		f.cross(from, to, -bytes)
-		from, to = edge(child, adopter)
-		f.cross(from, to, bytes)
-		parents[child] = mesh.Site(adopter)
+	}
+	return root
+}
+
+// rerooted returns a tree with the same edges and another root.
+func rerooted(planned []mesh.Site, root int) []mesh.Site {
+	parents := slices.Clone(planned)
+	for below, at := root, root; ; below, at = at, int(planned[at]) {
+		parents[at] = mesh.Site(below)
+		if at == int(planned[at]) {
+			return parents
+		}
+	}
+}
+
+// relieve returns one tree of a slice that has been counted, with better parents for the children of hosts that are overloaded.
+// Those that are cheapest to move go first, since the rest may then stay.
+func (f *fitter) relieve(planned []mesh.Site, way int, bytes float64) []mesh.Site {
+	parents := slices.Clone(planned)
+	var children []int
+	var costs [mesh.MaxSites]float64
+	for child := range parents {
+		if parent, cost := f.adopter(parents, child, way, bytes); parent != int(parents[child]) {
+			children, costs[child] = append(children, child), cost
+		}
+	}
+	slices.SortStableFunc(children, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	for _, child := range children {
+		parent, _ := f.adopter(parents, child, way, bytes)
+		f.add(edgeOf(child, int(parents[child]), way), -bytes)
+		f.add(edgeOf(child, parent, way), bytes)
+		parents[child] = mesh.Site(parent)
 	}
 	return parents
+}
+
+// adopter returns the best parent for a child. That is its own, unless that would finish late and another sooner.
+func (f *fitter) adopter(parents []mesh.Site, child, way int, bytes float64) (best int, least float64) {
+	own := int(parents[child])
+	late := f.hostFinish(own, way, 0)
+	if f.fromStar { // the plan has not seen to its links
+		late = max(late, f.linkFinish(edgeOf(child, own, way), 0))
+	}
+	best, least = own, math.Inf(1)
+	if child == own || late <= f.due() {
+		return best, least
+	}
+	for other := range parents {
+		if depth, outside := depthOutside(parents, other, child); outside && other != own {
+			at := max(f.hostFinish(other, way, bytes), f.linkFinish(edgeOf(child, other, way), bytes))
+			if cost := max(at, nearlyDue*f.due()) + hopCost*float64(depth)*bytes/f.pace; at < late && cost < least {
+				best, least = other, cost
+			}
+		}
+	}
+	return best, least
 }
 
 // depthOutside returns a rank's depth in a tree, unless it is in the branch that hangs from another.
@@ -167,34 +242,4 @@ func depthOutside(parents []mesh.Site, rank, branch int) (depth int, ok bool) {
 		}
 	}
 	return 0, false
-}
-
-// moveStar gives a star another root if its own is overloaded. It adds the same terms in the same order wherever that is.
-func (f *fitter) moveStar(t *schedule.Trees, bytes float64) *schedule.Trees {
-	n := len(t.Reduce)
-	root, soonest := t.Root, f.finish(t.Root, inward, float64(n-1)*bytes)
-	if soonest <= (f.loads.bytes+bytes)/f.pace {
-		return t
-	}
-	for q := range n {
-		at := f.finish(q, inward, float64(n-1)*bytes)
-		for child := range n {
-			if child != q {
-				at = max(at, f.linkFinish(child, q, bytes))
-			}
-		}
-		if at < soonest {
-			root, soonest = q, at
-		}
-	}
-	if f.slack {
-		return schedule.Star(root, n)
-	}
-	spread := slices.Clone(t.Spread)
-	for below, at := root, root; ; below, at = at, int(t.Spread[at]) {
-		spread[at] = mesh.Site(below)
-		if at == t.Root {
-			return schedule.TreesOf(root, schedule.Star(root, n).Reduce, spread)
-		}
-	}
 }

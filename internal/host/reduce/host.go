@@ -7,6 +7,8 @@
 // gives each slice its trees, a little ahead of need (assign.go, and package schedule), so
 // members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
 //
+// Each host measures what it can carry (meter.go) and tells its groups (capacity.go). Leaders fit their trees to that (fit.go).
+//
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
 // only decided how (coding.go, overload.go, feedback.go), and results are hashed once
 // more before the attempt is done (review.go). All such work is left to tasks, which may run in

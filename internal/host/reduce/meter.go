@@ -22,17 +22,21 @@ const (
 	queueLead = 100 * time.Millisecond
 	// Until it has been behind for settleTime, a rate may be low only because chunks are still on their way.
 	settleTime = 400 * time.Millisecond
-	// A capacity that has grown mostGrowth times over is forgotten.
-	mostGrowth = 4
+	// Rates are averaged over meterMemory, unless one differs by a factor of jump. An error of 5% costs a full host as much of its step.
+	meterMemory = time.Second
+	jump        = 1.4
+	// A capacity doubles in each doublingTime of traffic that does not wait, and is forgotten once it has grown mostGrowth times over.
+	doublingTime = 6 * time.Second
+	mostGrowth   = 4
 )
 
-// flow counts the chunks that pass one way.
+// flow counts the bytes that pass one way.
 type flow struct {
 	marks fifo.Queue[mark] // of the last meterSpan, and at least meterEvery apart
 	last  mark
 }
 
-// mark is the totals just after a chunk has passed.
+// mark is the total just after some have passed.
 type mark struct {
 	at    time.Time
 	bytes int
@@ -48,24 +52,20 @@ func (f *flow) add(now time.Time, bytes int) {
 	}
 }
 
-// rate is timed from one chunk to another, so that the silence around a step does not count. It is 0 if too few have passed.
-func (f *flow) rate(since time.Time) float64 {
+// since returns the bytes that have passed after the first mark from a time on, and how long they took.
+func (f *flow) since(from time.Time) (bytes int, span time.Duration) {
 	for i := range f.marks.Len() {
-		if first := f.marks.At(i); !first.at.Before(since) {
-			if span := f.last.at.Sub(first.at); span >= leastSpan && f.last.bytes-first.bytes >= leastBytes {
-				return float64(f.last.bytes-first.bytes) / span.Seconds()
-			}
-			break
+		if first := f.marks.At(i); !first.at.Before(from) {
+			return f.last.bytes - first.bytes, f.last.at.Sub(first.at)
 		}
 	}
-	return 0
+	return 0, 0
 }
 
-func (f *flow) bytesSince(since time.Time) int {
-	for i := range f.marks.Len() {
-		if first := f.marks.At(i); !first.at.Before(since) {
-			return f.last.bytes - first.bytes
-		}
+// rate is timed from one chunk to another, so that the silence around a step does not count. It is 0 if too few have passed.
+func (f *flow) rate(from time.Time) float64 {
+	if bytes, span := f.since(from); span >= leastSpan && bytes >= leastBytes {
+		return float64(bytes) / span.Seconds()
 	}
 	return 0
 }
@@ -73,56 +73,65 @@ func (f *flow) bytesSince(since time.Time) int {
 // meter measures its host. The zero value has seen no limit.
 type meter struct {
 	in, out  flow
-	capacity float64 // bytes a second each way; 0 for no limit
-	measured float64 // what that was when the host was last behind
-	age      time.Duration
+	capacity float64       // bytes a second each way; 0 for no limit
+	measured float64       // what that was when the host was last behind
+	age      time.Duration // for which it has been behind at about that rate
 	sampled  time.Time
 	behind   time.Time // since when; zero if it is not
 }
 
-// sample takes whether chunks are waiting for the host.
-func (m *meter) sample(now time.Time, written int, behind bool) {
-	if written > 0 {
-		m.out.add(now, written)
-	}
+// sample takes the bytes that have left since the last, and whether chunks are waiting for the host.
+func (m *meter) sample(now time.Time, left int, behind bool) {
 	elapsed := now.Sub(m.sampled)
 	m.sampled = now
+	if left > 0 {
+		m.out.add(now, left)
+	}
 	if !behind || elapsed > meterSpan {
 		m.behind = time.Time{}
 	}
 	if behind && m.behind.IsZero() {
 		m.behind = now.Add(-queueLead)
 	}
-	since := now.Add(-3 * queueLead)
-	if behind {
-		since = m.behind
+	if elapsed = min(elapsed, settleTime); behind {
+		m.measure(now, elapsed)
+	} else {
+		m.grow(now, elapsed)
 	}
-	const jump = 1.4
-	settled := now.Sub(m.behind) >= settleTime
-	rate := max(m.in.rate(since), m.out.rate(since))
+}
+
+func (m *meter) measure(now time.Time, elapsed time.Duration) {
+	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
 	switch {
-	case rate == 0 && behind && m.capacity == 0 && knobProv > 0: // a first word, since a leader is giving out work meanwhile
-		m.capacity = float64(max(m.in.bytesSince(since), m.out.bytesSince(since))+wire.ChunkSize) / now.Sub(since).Seconds()
-		m.measured = m.capacity
+	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
+		in, _ := m.in.since(m.behind)
+		out, _ := m.out.since(m.behind)
+		m.measured = float64(max(in, out)+wire.ChunkSize) / now.Sub(m.behind).Seconds()
 	case rate == 0:
-	case rate > m.capacity*jump && m.capacity > 0 && !behind:
-		m.capacity = rate
-	case !behind:
-		m.capacity *= math.Exp2(min(elapsed, settleTime).Seconds() / xGrow)
-	case m.capacity == 0, m.age < settleTime, settled && (rate > m.measured*jump || rate < m.measured/jump):
-		if m.age >= settleTime || m.capacity == 0 {
-			m.age = 0
-		}
-		m.age += min(elapsed, settleTime)
-		m.capacity, m.measured = rate, rate
+		return
+	case m.age < settleTime:
+		m.measured, m.age = rate, m.age+elapsed
+	case settled && (rate > m.measured*jump || rate < m.measured/jump):
+		m.measured, m.age = rate, elapsed
 	case settled:
 		m.age += elapsed
-		m.measured += (rate - m.measured) * elapsed.Seconds() / min(m.age-settleTime/2, time.Duration(xMem*1e9)).Seconds()
-		m.capacity = m.measured
-	case m.capacity < m.measured*jump || rate < m.measured*jump:
-		m.capacity = m.measured
+		m.measured += (rate - m.measured) * elapsed.Seconds() / min(m.age-settleTime/2, meterMemory).Seconds()
+	case min(m.capacity, rate) >= m.measured*jump: // it has recovered, and is behind at its new rate
+		return
+	}
+	m.capacity = m.measured
+}
+
+func (m *meter) grow(now time.Time, elapsed time.Duration) {
+	from := now.Add(-meterSpan / 2)
+	switch rate := max(m.in.rate(from), m.out.rate(from)); {
+	case rate == 0 || m.capacity == 0:
+	case rate > m.capacity*jump:
+		m.capacity = rate
+	default:
+		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
 	}
 	if m.capacity > mostGrowth*m.measured {
-		m.capacity, m.age = 0, 0
+		m.capacity, m.measured, m.age = 0, 0, 0
 	}
 }

@@ -23,17 +23,20 @@ const (
 	unknownWait = 1.0
 )
 
+// leafLoad is a little more than the once that a leaf passes each slice. A host with no time for that passes no result on.
+const leafLoad = 1.2
+
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
 func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
 	toll, hosts := j.toll(sl), o.attempt.column(now, o.name.Group)
-	busy, spent := hosts.full(float64(n-1)), hosts.full(xBare)
+	// A host that is busy passes on only what it was given. One that is spent may have been given that before it was known.
+	busy, spent := hosts.full(float64(n-1)), hosts.full(leafLoad)
 	if math.IsInf(toll, 1) {
 		spent = 0
 	}
-	barred := spent &^ mesh.SetOf(mesh.Site(j.rank))
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -54,7 +57,8 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			default:
 				at += toll + draining
 			}
-			if at < arrival[rank] && !barred.Has(mesh.Site(newest)) && (planned || !busy.Has(mesh.Site(newest))) {
+			willing := !busy.Has(mesh.Site(newest)) || (planned && (newest == j.rank || !spent.Has(mesh.Site(newest))))
+			if at < arrival[rank] && willing {
 				arrival[rank], parent[rank] = at, newest
 			}
 			if soonest < 0 || arrival[rank] < arrival[soonest] {
@@ -62,7 +66,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			}
 		}
 		newest, others = soonest, others&^mesh.SetOf(mesh.Site(soonest))
-		if spent.Has(mesh.Site(j.rank)) && others.Len() == sl.onward.Len()-2 { // this member sends it only once
+		if spent.Has(mesh.Site(j.rank)) && others.Len() == sl.onward.Len()-2 { // so its first hop serves all the rest
 			for _, rank := range others.Sites() {
 				arrival[rank], parent[rank] = math.Inf(1), newest
 			}

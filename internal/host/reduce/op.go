@@ -31,7 +31,6 @@ type Op struct {
 	pieces   []transfer.Piece // by slice: where its result is in dst, and what it was
 	residual *residual        // nil without error feedback
 	digest   Digest
-	redone   int //DBG1
 	complete bool
 	heard    mesh.SiteSet // the sites that have sent anything for it
 
@@ -112,7 +111,6 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return o.takeAssignment(now, m)
 	}
 	o.attempt.job.host.meter.in.add(now, len(m.Body))
-	o.attempt.dbg[m.Kind-kindPartial] += float64(len(m.Body)) //DBG1
 	return o.takeChunk(now, m)
 }
 
@@ -145,7 +143,6 @@ func (o *Op) recordResult(now time.Time, i int, hash xxh3.Uint128) {
 	summary := o.spec.append(be.AppendUint32(be.AppendUint32(nil, o.name.Group), o.name.Index))
 	addHash(&a.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
 	o.complete = true
-	a.dbg[4] = now.Sub(a.begun).Seconds() //DBG1
 	a.pending--
 	o.done(now)
 }

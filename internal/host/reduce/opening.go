@@ -21,6 +21,9 @@ import (
 // tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening.
 const tinyBytes = 1 << 10
 
+// directTime is about the delay that going direct saves, and so the most that it may keep the slowest host busy.
+const directTime = 50 * time.Millisecond
+
 // opening is the one that a group's members have agreed on.
 type opening struct {
 	schedule.Opening
@@ -67,7 +70,7 @@ func (o *Op) open(now time.Time) {
 		}
 		t := agreed.Trees[at*len(agreed.Trees)/agreed.Bytes]
 		if j.rank == 0 {
-			o.attempt.fitter(now, o.name.Group, &o.attempt.loads).count(t, float64(size))
+			o.attempt.loads.of(j, o.name.Group).count(t, float64(size))
 		}
 		o.setTrees(now, o.assigned, t, j.plannedModes())
 		g.covered += size
@@ -116,30 +119,18 @@ func (o *Op) takePlace() {
 // same terms in the same order, none of them rounded, and the commit compares what they get.
 func (o *Op) addedEverywhere() bool { return o.direct && o.spec.reduces() && o.spec.spreads() }
 
-// offerOpenings waits until the step is nearly over, by when it has shown what the hosts can carry.
-func (a *Attempt) offerOpenings(now time.Time) {
-	if _, latency := a.job.scheduler.Pace(now); len(a.unoffered) == 0 || (xLate > 0 && !a.endsWithin(time.Duration(xLate*float64(latency)))) {
-		return
-	}
-	for _, o := range a.unoffered {
-		o.offerOpening(now)
-	}
-	a.unoffered = nil
-}
-
 // offerOpening sends the members of a leader's group their share of the site's.
 func (o *Op) offerOpening(now time.Time) {
 	a, j := o.attempt, o.attempt.job
 	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
 	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups()
 	f := a.fitter(now, o.name.Group, &a.offered)
-	share := &schedule.Opening{Direct: whole.Direct / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
-	if f.full(float64(len(j.sites)-1)) != 0 {
-		share.Direct = 0
-	}
+	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
+	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
 	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
 	for i := range count {
-		share.Trees = append(share.Trees, f.fit(whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count], float64(j.cfg.SliceSize)))
+		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
+		share.Trees = append(share.Trees, f.fit(planned, float64(j.cfg.SliceSize)))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)

@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -30,9 +29,6 @@ type outgoing struct {
 	transport.Message
 	attempt *Attempt
 	held    *held // may be nil
-	q, s    time.Time
-	kind    uint8
-	g       uint32 //DBG1
 	head    [headSize + codec.MaxHead]byte
 	size    int // of its chunk
 	work    int // that it counts for in the step's unheard
@@ -48,8 +44,7 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	out := &outgoing{Message: how, attempt: a}
 	a.unacked[out], m.Job, m.overloaded = true, a.job.id, a.job.saysOverloaded(now)
 	out.To, out.Type, out.Owner = a.job.placement.Host(m.Group, rank), transport.TypeCollective, out
-	out.q, out.kind, out.g = now, m.Kind, m.Group //DBG1
-	out.Lasting = true                            // its view says which process it is for
+	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
 		out.Topic, out.Flow = m.topic(), m.Job
 	}
@@ -93,13 +88,9 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 }
 
 // Sending implements transport.Owner.
-func (out *outgoing) Sending(now time.Time) {
-	out.s = now //DBG1
+func (out *outgoing) Sending(time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
-		if m, _ := Decode(out.Head); m.Kind >= kindPartial {
-			a.dbg[2+m.Kind-kindPartial] += float64(out.size)
-		} //DBG1
 		out.Urgent = a.atTail()
 		a.job.chunks++
 	}
@@ -109,9 +100,6 @@ func (out *outgoing) Sending(now time.Time) {
 func (out *outgoing) Acked(now time.Time) {
 	a := out.attempt
 	a.unheard -= out.work
-	if xLog > 1 && out.size > 9000 {
-		fmt.Printf("MSG %d %v %v k%d g%d %.2f %.2f %.2f\n", a.step, a.job.host.sender.Self(), out.To, out.kind, out.g, out.q.Sub(a.begun).Seconds(), out.s.Sub(a.begun).Seconds(), now.Sub(a.begun).Seconds())
-	} //DBG1
 	if out.work > 0 && len(a.waiting) > 0 {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}

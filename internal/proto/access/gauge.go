@@ -70,7 +70,7 @@ func (s *Set) TakeCarried() (bytes int) {
 	return bytes
 }
 
-// Backlogged reports whether chunks wait in most of the connections, so that no one relay is the cause.
+// Backlogged reports whether chunks wait in two connections, so that no one relay is the cause, or in the only one.
 func (s *Set) Backlogged() bool {
 	var waiting, all int
 	for _, r := range s.relays {

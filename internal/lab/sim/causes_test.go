@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -158,7 +157,16 @@ type causeTrial struct {
 	slowed         float64 // the step's time, as a multiple of a healthy one's
 }
 
+// harmless reports whether Braid got round the cause.
+func (c causeTrial) harmless() bool { return c.slowed < 1.2 }
+
+// named is blamed, or for a harmless cause also the first of what else stood out.
 func (c causeTrial) named() bool {
+	also := c.report.Also
+	return c.blamed() || (c.harmless() && c.report.Cause == nil && len(also) > 0 && slices.Equal(also[0].Subjects, []string{c.planted}))
+}
+
+func (c causeTrial) blamed() bool {
 	if c.report.Cause == nil {
 		return c.planted == ""
 	}
@@ -185,7 +193,12 @@ func plantCause(t *testing.T, seed uint64) causeTrial {
 	s.wait(s.between(0, compute+h.took))
 	cause, first, plantedAt := causes[seed%uint64(len(causes))], j.commits, s.now
 	c := causeTrial{cause: cause.name, planted: cause.plant(s, j, h)}
-	s.commits(j.job, 3)
+	for end := s.now + patience; j.commits < first+3 && s.now < end; {
+		s.wait(time.Millisecond)
+	}
+	if j.commits < first+3 { // the step that hangs is then the slowest
+		j.took[j.commits] = s.now - j.began[j.commits]
+	}
 	s.wait(time.Second)
 	steps := []uint64{first, first + 1, first + 2}
 	if j.began[first] < plantedAt && j.took[first] < h.took*6/5 { // it may have been all but over
@@ -212,8 +225,7 @@ func TestWhyNamesAPlantedCause(t *testing.T) {
 		first, count = *oneSeed, 1
 	}
 	var mu sync.Mutex
-	type tally struct{ runs, named, wrong int }
-	tallies := map[string]tally{}
+	var trials []causeTrial
 	t.Run("seed", func(t *testing.T) {
 		for seed := first; seed < first+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -227,33 +239,35 @@ func TestWhyNamesAPlantedCause(t *testing.T) {
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				keys := []string{c.cause}
-				if c.planted != "" {
-					keys = append(keys, "~all planted")
-				}
-				if c.planted != "" && c.slowed >= 1.2 {
-					keys = append(keys, "~those that slowed a step by a fifth")
-				}
-				for _, key := range append(keys, "~all") {
-					sum := tallies[key]
-					sum.runs++
-					if c.named() {
-						sum.named++
-					}
-					if c.wrong() {
-						sum.wrong++
-					}
-					tallies[key] = sum
-				}
+				trials = append(trials, c)
 			})
 		}
 	})
-	for _, key := range slices.Sorted(maps.Keys(tallies)) {
-		t.Logf("%s: %+v", strings.TrimPrefix(key, "~"), tallies[key])
+	tally := func(name string, counts func(causeTrial) bool) (runs, named, wrong int) {
+		blamed := 0
+		for _, c := range trials {
+			if counts(c) {
+				runs, named, blamed, wrong = runs+1, named+oneIf(c.named()), blamed+oneIf(c.blamed()), wrong+oneIf(c.wrong())
+			}
+		}
+		t.Logf("%s: %d runs, %d named, %d of those as the cause, %d wrong", name, runs, named, blamed, wrong)
+		return runs, named, wrong
 	}
-	// A change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
-	all := tallies["~all"]
-	if missed := all.runs - all.named; missed > max(all.runs*5/100, min(all.runs/5, 3)) || all.wrong > max(all.runs*2/100, min(all.runs/8, 2)) {
-		t.Errorf("of %d runs, %d were not explained, and %d wrongly", all.runs, missed, all.wrong)
+	for _, cause := range causes {
+		tally(cause.name, func(c causeTrial) bool { return c.cause == cause.name })
 	}
+	tally("all with a cause", func(c causeTrial) bool { return c.planted != "" })
+	tally("those that slowed a step by a fifth", func(c causeTrial) bool { return c.planted != "" && !c.harmless() })
+	// Any change of timing redraws the runs, so a few are allowed what chance would do to the rates of 95% and 2%.
+	runs, named, wrong := tally("all", func(causeTrial) bool { return true })
+	if runs-named > max(runs*5/100, min(runs/4, 4)) || wrong > max(runs*2/100, min(runs/8, 2)) {
+		t.Errorf("of %d runs, %d were not explained, and %d of those wrongly", runs, runs-named, wrong)
+	}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }

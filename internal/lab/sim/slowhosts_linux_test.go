@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/scenario"
+)
+
+// Even trees would have each host pass 1.6 times its input. As a leaf it passes it once.
+func TestSlowHostsPassEachSliceOnceFromTheirFirstStepUntilTheyRecover(t *testing.T) {
+	const size, rate = 16 << 20, 3e6
+	s := begin(t, flawless(5, 2, 1, 10e6))
+	job := s.joinBulk()
+	s.wait(2 * time.Second)
+	healthy := job.step(size, 4, 0)
+	slow := []*machine{s.hostAt[0][0], s.hostAt[2][0], s.hostAt[3][0]}
+	for _, m := range slow {
+		s.sicken(m, scenario.Illness{Mbps: rate / bytesPerMbit})
+	}
+	for step := range 2 {
+		s.wait(time.Second)
+		took, asLeaf := job.step(size, 4, 0), seconds(size/rate)
+		s.expect(took < asLeaf*13/10, "slow step %d took %v, where a leaf needs %v", step, took, asLeaf)
+	}
+	for _, m := range slow {
+		s.cure(m)
+	}
+	s.wait(time.Second)
+	took := job.step(size, 4, 0)
+	s.expect(took < healthy*12/10, "once they had recovered a step took %v, and before %v", took, healthy)
+}

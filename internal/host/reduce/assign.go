@@ -17,6 +17,8 @@ const (
 	// A large step begins with firstWindow of that, and then takes openTime to reach the whole: see slowStart.
 	firstWindow = 0.3
 	openTime    = 100 * time.Millisecond
+	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
+	hostsAhead = 3
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
@@ -105,7 +107,11 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
+		pace := a.partOfSite(now) * rate
+		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
+			pace = min(pace, hostsAhead*c.pace)
+		}
+		onLinks := pace * (2*latency + lookahead).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
@@ -142,7 +148,7 @@ func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration
 		}
 		a.surged = now
 	}
-	opened := (now.Sub(a.surged) - leastSpan - latency/3).Seconds() / openTime.Seconds()
+	opened := (now.Sub(a.surged) - leastSpan - latency/2).Seconds() / openTime.Seconds()
 	if opened >= 1 {
 		return 1
 	}

@@ -10,27 +10,29 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A host that has met its limit (meter.go) tells the members of its groups. The table would bring that later.
+// A host that has met its limit (meter.go) tells the members of its groups; the table would bring that later.
+// Those that have met none answer with a little more than they have carried, so that their shares grow until they do.
 
 const (
 	// retell is the change in a capacity that is worth a message.
 	retell = 1.04
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
-	// While some host of a group has no limit, the others are given only headroom of theirs. A first measure may be that far out.
+	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
 	headroom = 0.75
 )
 
 // capacity is what a host has last said of its own.
 type capacity struct {
-	rate         float64 // 0 for no limit
+	rate         float64
+	limited      bool // or else it can carry at least that
 	view, serial uint64
 	heard        time.Time
 }
 
 // telling is what an attempt has said of its host's capacity, and to whom.
 type telling struct {
-	rate  float64
+	capacity
 	hosts map[mesh.Host]bool
 	ops   int // so many have had their members told
 }
@@ -51,17 +53,23 @@ func (a *Attempt) followCapacity(now time.Time) {
 	if now.Sub(m.sampled) >= meterEvery {
 		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
 	}
-	a.tellCapacity(now, m.capacity)
+	switch {
+	case m.capacity > 0:
+		j.limitSeen = now
+		a.tell(now, capacity{rate: m.capacity, limited: true})
+	case now.Sub(j.limitSeen) < capacityLife:
+		a.tell(now, capacity{rate: m.peak * jump})
+	}
 }
 
-func (a *Attempt) tellCapacity(now time.Time, rate float64) {
-	j, t := a.job, &a.told
-	self := j.host.sender.Self()
-	if own := j.capacities[self]; rate > t.rate*retell || rate < t.rate/retell || (t.hosts == nil && own.rate > 0) {
-		*t = telling{rate: rate, hosts: map[mesh.Host]bool{}}
-		j.capacities[self] = capacity{rate: rate, serial: own.serial + 1, heard: now}
+// tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.
+func (a *Attempt) tell(now time.Time, own capacity) {
+	j, t, self := a.job, &a.told, a.job.host.sender.Self()
+	if t.hosts == nil || own.limited != t.limited || own.rate > t.rate*retell || own.rate < t.rate/retell {
+		own.serial, own.heard = j.capacities[self].serial+1, now
+		j.capacities[self], *t = own, telling{capacity: own, hosts: map[mesh.Host]bool{}}
 	}
-	for ; t.hosts != nil && t.ops < len(a.ops); t.ops++ {
+	for ; t.ops < len(a.ops); t.ops++ {
 		o := a.ops[t.ops]
 		if o.slices == nil || o.direct {
 			continue
@@ -70,7 +78,7 @@ func (a *Attempt) tellCapacity(now time.Time, rate float64) {
 			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && !t.hosts[h] {
 				t.hosts[h] = true
 				m := o.message(kindCapacity, 0)
-				m.Body = wire.AppendNumbers(nil, j.capacities[self].serial, uint64(t.rate))
+				m.Body = wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited)
 				a.send(now, rank, m, transport.Message{Class: wire.Control})
 			}
 		}
@@ -80,46 +88,68 @@ func (a *Attempt) tellCapacity(now time.Time, rate float64) {
 // hearCapacity reports whether a message is sound. It takes it whether or not its operation has begun here.
 func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	r := wire.NewReader(m.Body)
-	said := capacity{view: m.View, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), heard: now}
-	if known := j.capacities[from]; r.Err() == nil && (said.view != known.view || said.serial > known.serial) {
+	said := capacity{view: m.View, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), heard: now}
+	if r.Err() != nil {
+		return false
+	}
+	if known := j.capacities[from]; said.view != known.view || said.serial > known.serial {
 		j.capacities[from] = said
 	}
-	return r.Err() == nil
+	if said.limited {
+		j.limitSeen = now
+	}
+	return true
 }
 
 // column is what the hosts of one group can carry. Rates are bytes a second, of this host's work.
 type column struct {
-	limited mesh.SiteSet           // the ranks that have met their limits
-	rates   [mesh.MaxSites]float64 // by rank; infinite for the others
+	limited mesh.SiteSet // the ranks that have met their limits
 	slowest float64
 
 	// These are known only if some rank is limited.
-	share    float64 // of the links
-	linkPace float64 // at which the hosts could all-reduce on that, if they had no limits
-	pace     float64 // and with theirs
+	rates     [mesh.MaxSites]float64 // by rank; a guess for those that are not
+	share     float64                // of the links
+	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
+	pace      float64                // and with theirs
+	straggles bool                   // the slowest sets the pace, and the rest have time to spare
 }
 
 func (a *Attempt) column(now time.Time, group uint32) column {
 	j, n := a.job, len(a.job.sites)
-	c, all := column{slowest: math.Inf(1)}, 0.0
+	c, fastest := column{slowest: math.Inf(1)}, 0.0
 	for rank := range n {
-		c.rates[rank] = math.Inf(1)
-		if known := j.capacities[j.placement.Host(group, rank)]; known.rate > 0 && now.Sub(known.heard) < capacityLife {
-			c.limited = c.limited.With(mesh.Site(rank))
-			c.rates[rank] = known.rate * float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
+		known := j.capacities[j.placement.Host(group, rank)]
+		if known.rate == 0 || now.Sub(known.heard) >= capacityLife {
+			continue
 		}
-		c.slowest, all = min(c.slowest, c.rates[rank]), all+c.rates[rank]
+		c.rates[rank] = known.rate * float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
+		if known.limited {
+			c.limited = c.limited.With(mesh.Site(rank))
+			c.slowest, fastest = min(c.slowest, c.rates[rank]), max(fastest, c.rates[rank])
+		}
 	}
 	if c.limited == 0 {
 		return c
 	}
+	var all float64
+	for rank := range n {
+		// The more hosts have met their limits, the likelier that the rest are much the same, and have only had less to do.
+		if !c.limited.Has(mesh.Site(rank)) {
+			c.rates[rank] = max(c.rates[rank], fastest*float64(n)/float64(c.limited.Len()))
+		}
+		all += c.rates[rank]
+	}
 	rate, _ := j.scheduler.Pace(now)
 	c.share = a.partOfSite(now)
-	c.linkPace = c.share * rate
+	c.linkPace = max(c.share*rate, 1)
 	// Each host passes every slice once each way, and all together 2(n-1) times.
-	c.pace = max(min(c.linkPace, c.slowest, all/float64(2*(n-1))), 1)
-	for rank := 0; rank < n && c.limited.Len() < n; rank++ {
-		c.rates[rank] = max(c.rates[rank]*headroom, c.slowest)
+	together := all / float64(2*(n-1))
+	c.pace = min(c.linkPace, c.slowest, together)
+	c.straggles = c.slowest < min(c.linkPace, together)
+	for rank := range n {
+		if c.straggles && c.limited.Has(mesh.Site(rank)) {
+			c.rates[rank] = max(c.rates[rank]*headroom, c.slowest)
+		}
 	}
 	return c
 }

@@ -13,6 +13,7 @@ import (
 )
 
 // leaderOf returns the attempt of a leader that has heard these capacities, on links of 10 MB/s that all-reduce at 20.
+// A negative one is only the least that its host can carry.
 func leaderOf(cfg Config, rates ...float64) *Attempt {
 	p := newParty(len(rates), cfg, 1)
 	m := p.members[0]
@@ -22,7 +23,7 @@ func leaderOf(cfg Config, rates ...float64) *Attempt {
 		for to := range row.Links {
 			row.Links[to] = mesh.Link{Up: from != to, Capacity: 10e6}
 		}
-		m.job.capacities[mesh.Host{Site: mesh.Site(from)}] = capacity{rate: rates[from], heard: p.now}
+		m.job.capacities[mesh.Host{Site: mesh.Site(from)}] = capacity{rate: math.Abs(rates[from]), limited: rates[from] > 0, heard: p.now}
 	}
 	m.Access.Plan.Offer(p.now, &mesh.Plan{Packings: []mesh.Packing{{Sites: m.job.set, Rate: 20e6}}}, 0)
 	return m.job.Begin(p.now, 1, 0, m)
@@ -52,7 +53,7 @@ func TestHostsGetWorkByTheirCapacities(t *testing.T) {
 		rates, most []float64 // most is the times that a host may pass each slice
 	}{
 		{"one is slow", []float64{0, 4e6, 0, 0, 0, 0}, []float64{free, 1, free, free, free, free}},
-		{"all but one are slow", []float64{2e6, 2e6, 0, 2e6, 2e6, 2e6}, []float64{1, 1, free, 1, 1, 1}},
+		{"all but one are slow", []float64{2e6, 2e6, -20e6, 2e6, 2e6, 2e6}, []float64{1, 1, free, 1, 1, 1}},
 		{"one is slower than another", []float64{0, 2e6, 0, 4e6, 0, 0}, []float64{free, 1, free, 1.5, free, free}},
 		{"all are full", []float64{3e6, 3e6, 3e6, 3e6, 3e6, 3e6}, slices.Repeat([]float64{10.0 / 6}, 6)},
 		{"all are full, and unequal", []float64{2e6, 2e6, 2e6, 4e6, 4e6, 6e6}, []float64{1, 1, 1, 2, 2, 3}},
@@ -139,7 +140,7 @@ func TestAResultGoesRoundAHostThatIsSpent(t *testing.T) {
 func TestOnlyAHostsLatestWordCountsAndNotForEver(t *testing.T) {
 	a, from := leaderOf(Config{}, 0, 0, 0), mesh.Host{Site: 2}
 	for _, said := range []struct{ view, serial, rate, want uint64 }{{1, 2, 5e6, 5e6}, {1, 1, 7e6, 5e6}, {2, 1, 3e6, 3e6}} {
-		m := Message{Kind: kindCapacity, Name: Name{View: said.view}, Body: wire.AppendNumbers(nil, said.serial, said.rate)}
+		m := Message{Kind: kindCapacity, Name: Name{View: said.view}, Body: wire.AppendBool(wire.AppendNumbers(nil, said.serial, said.rate), true)}
 		if !a.job.Admit(a.now, from, &m) || a.column(a.now, 0).slowest != float64(said.want) {
 			t.Errorf("after %+v, it believes %v", said, a.column(a.now, 0).slowest)
 		}

@@ -43,7 +43,8 @@ type Job struct {
 
 	scheduler  *schedule.Scheduler
 	planned    bool                   // a controller has been alive since the job began
-	capacities map[mesh.Host]capacity // of the hosts that have met their limits, this one too
+	capacities map[mesh.Host]capacity // this host's too
+	limitSeen  time.Time              // when any host was last known to have met its limit
 	turn       int                    // the root of the next slice of a ring
 
 	openings   map[uint32]opening // by group

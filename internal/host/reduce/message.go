@@ -15,7 +15,7 @@ const (
 	kindResult              // down a tree
 	KindHeard               // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
 	kindOpening             // leader to member: how to begin the group's next step. See opening.go
-	kindCapacity            // member to member: a serial, and the bytes a second that my host can carry, or 0. See capacity.go
+	kindCapacity            // member to member: a serial, the bytes a second that my host can carry, and whether that is its limit. See capacity.go
 
 	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46

@@ -75,6 +75,7 @@ type meter struct {
 	in, out  flow
 	capacity float64       // bytes a second each way; 0 for no limit
 	measured float64       // what that was when the host was last behind
+	peak     float64       // the most that it has carried since it last had a limit
 	age      time.Duration // for which it has been behind at about that rate
 	sampled  time.Time
 	behind   time.Time // since when; zero if it is not
@@ -125,13 +126,15 @@ func (m *meter) measure(now time.Time, elapsed time.Duration) {
 func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	from := now.Add(-meterSpan / 2)
 	switch rate := max(m.in.rate(from), m.out.rate(from)); {
-	case rate == 0 || m.capacity == 0:
+	case rate == 0:
+	case m.capacity == 0:
+		m.peak = max(m.peak, rate)
 	case rate > m.capacity*jump:
 		m.capacity = rate
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
 	}
 	if m.capacity > mostGrowth*m.measured {
-		m.capacity, m.measured, m.age = 0, 0, 0
+		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump
 	}
 }

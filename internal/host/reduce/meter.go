@@ -134,6 +134,9 @@ func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
 	}
+	if m.capacity > 0 && m.age == 0 { // nothing has borne out its first word
+		m.capacity, m.measured = 0, 0
+	}
 	if m.capacity > mostGrowth*m.measured {
 		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump
 	}

@@ -34,6 +34,8 @@ func TestAMeterFollowsItsHost(t *testing.T) {
 	}{
 		{"traffic that never waits", time.Second, 9e6, 9e6, false, 0, 0},
 		{"a rest", 5 * time.Second, 0, 0, false, 0, 0},
+		{"a lag after its last chunk", 20 * ms, 0, 0, true, 0.5e6, 0.5e6},
+		{"the end of that", time.Second, 0, 0, false, 0, 0},
 		{"its first moment behind", 20 * ms, 0, 4e6, true, 2e6, 1.9e6},
 		{"a tenth of a second behind", 80 * ms, 0, 4e6, true, 4e6, 0.1e6},
 		{"the busier way", 2 * time.Second, 4e6, 1e6, true, 4e6, 0.1e6},

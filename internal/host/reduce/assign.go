@@ -19,6 +19,8 @@ const (
 	openTime    = 100 * time.Millisecond
 	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
 	hostsAhead = 3
+	// After calmAfter such steps in which no host lagged, there is no slow start.
+	calmAfter = 4
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
@@ -141,9 +143,10 @@ func (a *Attempt) assign(now time.Time) {
 
 // slowStart returns the part of its window that a leader may use. The whole is over half of a usual step, and sums cannot be called
 // back. So it gives out only enough to fill the links, until a host that has become slow has had time to find that and say so.
+// That costs about 2% of a step, so it is done only in a job's first large one, and for a while after any host has lagged.
 func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
 	if a.surged.IsZero() {
-		if len(a.job.sites) <= 2 || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+		if len(a.job.sites) <= 2 || a.job.calmSteps >= calmAfter || float64(a.job.travelling(a.missing)) <= firstWindow*window {
 			return 1
 		}
 		a.surged = now

@@ -52,7 +52,8 @@ type Attempt struct {
 	large        bool // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
-	reviewing    int // tasks that read results
+	reviewing    int  // tasks that read results
+	lagged       bool // some host of the job's sites has
 	told         telling
 
 	// At a leader.
@@ -161,6 +162,9 @@ func (a *Attempt) Stop() {
 func (a *Attempt) Commit() {
 	a.advanceResiduals()
 	a.adoptOpenings()
+	if !a.surged.IsZero() && !a.lagged {
+		a.job.calmSteps++
+	}
 }
 
 // Lacks fails a sealed attempt, because another member has sent a message for an operation that it does not have.

@@ -2,6 +2,7 @@ package reduce
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
@@ -44,6 +45,11 @@ func (h *Host) behind(now time.Time) bool {
 		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
 }
 
+func (h *Host) hasLag(site mesh.Site) bool {
+	row := &h.access.Table[site]
+	return row.Age < mesh.RowLife && len(row.Work.Lags) > 0
+}
+
 // followCapacity measures this host, and tells the others.
 func (a *Attempt) followCapacity(now time.Time) {
 	j, m := a.job, &a.job.host.meter
@@ -52,6 +58,9 @@ func (a *Attempt) followCapacity(now time.Time) {
 	}
 	if now.Sub(m.sampled) >= meterEvery {
 		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
+		if slices.ContainsFunc(j.sites, j.host.hasLag) {
+			a.lagged, j.calmSteps = true, 0
+		}
 	}
 	switch {
 	case m.capacity > 0:

@@ -44,6 +44,7 @@ type Job struct {
 	scheduler  *schedule.Scheduler
 	planned    bool                   // a controller has been alive since the job began
 	capacities map[mesh.Host]capacity // this host's too
+	calmSteps  int                    // see slowStart
 	limitSeen  time.Time              // when any host was last known to have met its limit
 	turn       int                    // the root of the next slice of a ring
 
@@ -61,7 +62,7 @@ type Job struct {
 
 // NewJob returns a job that needs SetMembers. Its messages carry id.
 func (h *Host) NewJob(id uint64, cfg Config) *Job {
-	return &Job{host: h, id: id, cfg: cfg, capacities: map[mesh.Host]capacity{}, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
+	return &Job{host: h, id: id, cfg: cfg, calmSteps: calmAfter - 1, capacities: map[mesh.Host]capacity{}, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
 }
 
 // SetMembers says whom the next attempts are among, this host's site included. Weights are by rank, or nil for equal ones.

@@ -10,10 +10,10 @@ import (
 // Even trees would have each host pass 1.6 times its input. As a leaf it passes it once.
 func TestSlowHostsPassEachSliceOnceFromTheirFirstStepUntilTheyRecover(t *testing.T) {
 	const size, rate = 16 << 20, 3e6
+	onLinks := seconds(size * 8 / (20 * 10e6)) // eight edges of twenty
 	s := begin(t, flawless(5, 2, 1, 10e6))
 	job := s.joinBulk()
 	s.wait(2 * time.Second)
-	healthy := job.step(size, 4, 0)
 	slow := []*machine{s.hostAt[0][0], s.hostAt[2][0], s.hostAt[3][0]}
 	for _, m := range slow {
 		s.sicken(m, scenario.Illness{Mbps: rate / bytesPerMbit})
@@ -28,5 +28,5 @@ func TestSlowHostsPassEachSliceOnceFromTheirFirstStepUntilTheyRecover(t *testing
 	}
 	s.wait(time.Second)
 	took := job.step(size, 4, 0)
-	s.expect(took < healthy*12/10, "once they had recovered a step took %v, and before %v", took, healthy)
+	s.expect(took < onLinks*2, "once they had recovered a step took %v, where the links need %v", took, onLinks)
 }

@@ -22,10 +22,7 @@ var hooks = []hook{
 	{file: "host/codec/sum.go", at: "len(values) == 0 || !t.Gradient()", after: " || unchecked()"},
 	{file: "host/codec/sum.go", at: "len(s.Own) == 0 || !s.Type.Gradient()", after: " || unchecked()"},
 	{file: "host/codec/sum.go", at: "if len(exact) == 0", after: " || unchecked()"},
-	{file: "host/tensor/check.go", at: "var narrow ", before: `if plant.On(plant.Unchecked) {
-			return
-		}
-		`},
+	{file: "host/tensor/sum.go", at: "a.accounts = t != F32", after: " && !plant.On(plant.Unchecked)"},
 	{file: "host/reduce/review.go", at: "for a.reviewIsDue()", before: `if plant.On(plant.Unchecked) {
 			a.unreviewed = nil
 		}
@@ -64,6 +61,9 @@ var hooks = []hook{
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
 	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
+	{file: "proto/panel/anchor.go", at: "len(marks) != 16", after: " || plant.On(plant.NoAnchor)"},
+	{file: "proto/panel/anchor.go", at: "mark == latest", after: " || plant.On(plant.AnyDisk)"},
+	{file: "proto/panel/anchor.go", at: "v >= Claim", after: " && !plant.On(plant.StaleAnchor)"},
 	{file: "host/naming/ending.go", at: "if e.done", after: " || plant.On(plant.NoFence)"},
 	{file: "host/commit/elastic/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
 	{file: "host/commit/elastic/delegate.go", at: "since := d.inTouchSince", after: `

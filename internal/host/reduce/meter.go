@@ -94,7 +94,8 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	if behind && m.behind.IsZero() {
 		m.behind = now.Add(-queueLead)
 	}
-	if elapsed = min(elapsed, settleTime); behind {
+	elapsed = min(elapsed, settleTime)
+	if behind {
 		m.measure(now, elapsed)
 	} else {
 		m.grow(now, elapsed)

@@ -70,8 +70,9 @@ type Attempt struct {
 
 // Begin returns an attempt with no operations. No two of a job's that send anything may have the same view and step.
 func (j *Job) Begin(now time.Time, view, step uint64, owner Owner) *Attempt {
-	return &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
+	j.latest = &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
 		unacked: map[*outgoing]bool{}, unsent: mesh.NewWork(len(j.host.sender.Hosts()))}
+	return j.latest
 }
 
 // Request asks for an operation. Its buffers have passed Spec.Check, and are borrowed until the attempt stops.
@@ -108,6 +109,9 @@ func (a *Attempt) Seal() { a.sealed = true }
 
 // Advance assigns and reviews what is due. It must follow every other input, and the passing of time.
 func (a *Attempt) Advance(now time.Time) {
+	if a.lease.ended {
+		return
+	}
 	a.now = now
 	a.followCapacity(now)
 	a.assign(now)
@@ -146,6 +150,9 @@ func (a *Attempt) AddWork(w *mesh.Work) (unassigned, outstanding uint64) {
 
 // Stop ends all its work. When it returns no worker and no port is touching its buffers, and none will.
 func (a *Attempt) Stop() {
+	if a.job.latest == a {
+		a.job.latest = nil
+	}
 	a.waiting, a.unreviewed, a.earlyReviews = nil, nil, nil
 	a.lease.End()
 	a.job.host.tasks.dropEnded()

@@ -149,6 +149,19 @@ func TestAnAttemptThatHasStoppedLeavesNothingToTheNext(t *testing.T) {
 	}
 }
 
+// A step that has aborted may still wait to be told why, while its job has moved on.
+func TestAnAttemptDoesNotOutliveItsMembers(t *testing.T) {
+	p := newParty(4, Config{Schedule: Ring}, 1)
+	p.begin(1, large)
+	m := p.members[0]
+	m.job.SetMembers(mesh.NewPlacement([][]mesh.Host{{{Site: 0}}}, nil), nil)
+	m.attempt.Add(Request{Spec: Spec{Kind: Barrier}, Src: NewInput(nil), Done: func(time.Time) { t.Error("it has a result") }}).Start(p.now)
+	m.job.host.RunTasks(p.now)
+	if slices.ContainsFunc(p.letters, func(l letter) bool { return l.from == m.Self() }) {
+		t.Error("it still sends")
+	}
+}
+
 func TestMembersThatDisagreeBlameTheSameSite(t *testing.T) {
 	p := newParty(2, Config{}, 1)
 	p.begin(1, func(rank int) int { return 64 << rank })

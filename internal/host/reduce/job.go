@@ -35,6 +35,7 @@ type Job struct {
 	id   uint64
 	cfg  Config
 
+	latest    *Attempt // until it stops
 	placement mesh.Placement
 	sites     []mesh.Site // by rank
 	set       mesh.SiteSet
@@ -66,7 +67,11 @@ func (h *Host) NewJob(id uint64, cfg Config) *Job {
 }
 
 // SetMembers says whom the next attempts are among, this host's site included. Weights are by rank, or nil for equal ones.
+// It stops the last attempt, whose trees are by the old ranks.
 func (j *Job) SetMembers(p mesh.Placement, weights []int) {
+	if j.latest != nil {
+		j.latest.Stop()
+	}
 	j.placement, j.sites = p, p.Sites()
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.host.sender.Self().Site)
 	j.weights = newWeights(weights, len(j.sites))

@@ -45,9 +45,12 @@ func (o *Op) Spec() Spec { return o.spec }
 // Pieces says, for each slice whose result has come, where that is in dst and what it was. It is for an operation that has started.
 func (o *Op) Pieces() []transfer.Piece { return o.pieces }
 
-// Start sends what the operation can, and tells the leader.
+// Start sends what the operation can, and tells the leader, unless the attempt has stopped.
 func (o *Op) Start(now time.Time) {
 	a, j := o.attempt, o.attempt.job
+	if a.lease.ended {
+		return
+	}
 	a.now = now
 	o.takePlace()
 	o.slices = o.spec.cut(len(j.sites), j.cfg.SliceSize)

@@ -14,6 +14,13 @@ const (
 	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
 	// starve all the others; more commits slices to a plan that will be out of date.
 	lookahead = 300 * time.Millisecond
+	// A large step begins with firstWindow of that, and then takes openTime to reach the whole: see slowStart.
+	firstWindow = 0.3
+	openTime    = 100 * time.Millisecond
+	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
+	hostsAhead = 3
+	// After calmAfter such steps in which no host lagged, there is no slow start.
+	calmAfter = 4
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
@@ -79,7 +86,7 @@ func (o *Op) inTurn(turn int) int {
 	return o.turns[turn]
 }
 
-// partOfSite returns this host's part of its site's work, in a step that it leads.
+// partOfSite returns this host's part of its site's work.
 func (a *Attempt) partOfSite(now time.Time) float64 {
 	j := a.job
 	if now.Sub(a.begun) > TableLag {
@@ -90,7 +97,7 @@ func (a *Attempt) partOfSite(now time.Time) float64 {
 			}
 		}
 	}
-	return 1 / float64(len(j.placement.Hosts[0]))
+	return 1 / float64(len(j.placement.Hosts[j.rank]))
 }
 
 // assign gives trees to as many slices as keep the links busy.
@@ -102,7 +109,12 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := a.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
+		pace := a.partOfSite(now) * rate
+		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
+			pace = min(pace, hostsAhead*c.pace)
+		}
+		onLinks := pace * (2*latency + lookahead).Seconds()
+		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -129,6 +141,24 @@ func (a *Attempt) assign(now time.Time) {
 	}
 }
 
+// slowStart returns the part of its window that a leader may use. The whole is over half of a usual step, and sums cannot be called
+// back. So it gives out only enough to fill the links, until a host that has become slow has had time to find that and say so.
+// That costs about 2% of a step, so it is done only in a job's first large one, and for a while after any host has lagged.
+func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
+	if a.surged.IsZero() {
+		if len(a.job.sites) <= 2 || a.job.calmSteps >= calmAfter || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+			return 1
+		}
+		a.surged = now
+	}
+	opened := (now.Sub(a.surged) - leastSpan - latency/2).Seconds() / openTime.Seconds()
+	if opened >= 1 {
+		return 1
+	}
+	a.job.host.sender.TickBy(now.Add(meterEvery))
+	return firstWindow + (1-firstWindow)*max(opened, 0)
+}
+
 // deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at
 // once, and would keep every other job waiting until the last had gone. So they go in stages, which allow for links far slower than they are thought.
 func (o *Op) deferral(now time.Time, sl *slice) time.Duration {
@@ -150,7 +180,7 @@ func (o *Op) assign(now time.Time, upTo int) {
 		first, chosen := o.assigned, []*schedule.Trees(nil)
 		body := how.append(nil)
 		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
-			t := choose(o.slices[o.inTurn(o.assigned)].owner)
+			t := choose(&o.slices[o.inTurn(o.assigned)])
 			chosen, body = append(chosen, t), t.Append(body)
 		}
 		o.tellMembers(now, kindAssign, first, body)
@@ -187,32 +217,33 @@ func (j *Job) plannedModes() modes {
 }
 
 // treesFor decides what kind of trees an operation's next slices get.
-func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
+func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how modes) {
 	a, j := o.attempt, o.attempt.job
 	n, cfg := len(j.sites), j.cfg
 	rate, _ := j.scheduler.Pace(now)
 	little := max(littleBytes, int(rate*littleTime.Seconds())/len(j.placement.Hosts[0]))
 	routed, _ := j.modes()
 	how = modes{routed, routed}
-	rooted := func(owner, otherwise int) int {
-		if owner == anyRoot {
+	rooted := func(sl *slice, otherwise int) int {
+		if sl.owner == anyRoot {
 			return otherwise
 		}
-		return owner
+		return sl.owner
 	}
 	inTurn := func() int { j.turn++; return j.turn % n }
-	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), a.ringOrder()) }
-	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
+	ring := func(sl *slice) *schedule.Trees { return schedule.Chain(rooted(sl, inTurn()), a.ringOrder()) }
+	stars := func(sl *slice) *schedule.Trees { return schedule.Star(rooted(sl, inTurn()), n) }
 	switch {
 	case cfg.Schedule == Auto && j.travelling(a.missing+a.unheard) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
-		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
+		return func(sl *slice) *schedule.Trees { return schedule.Star(rooted(sl, centre), n) }, how
 	case o.spec.multipliesFloats():
 		return stars, how
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
-		slow := o.slowMember()
-		// A star adds the same terms in the same order wherever its root is.
-		return func(int) *schedule.Trees { return j.scheduler.Next(now, cfg.Reproducible).Sparing(slow) }, j.plannedModes()
+		f := a.fitter(now, o.name.Group, &a.loads)
+		return func(sl *slice) *schedule.Trees {
+			return f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size))
+		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
 	case cfg.Schedule == Ring:
@@ -222,11 +253,11 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	if o.turns != nil {
 		flow.Root = schedule.EveryRoot
 	}
-	return func(owner int) *schedule.Trees {
-		if flow.Root != schedule.EveryRoot && owner != flow.Root { // an empty part of a reduce
-			return schedule.Star(owner, n)
+	return func(sl *slice) *schedule.Trees {
+		if flow.Root != schedule.EveryRoot && sl.owner != flow.Root { // an empty part of a reduce
+			return schedule.Star(sl.owner, n)
 		}
-		return j.scheduler.NextRooted(now, flow, owner)
+		return j.scheduler.NextRooted(now, flow, sl.owner)
 	}, j.plannedModes()
 }
 
@@ -251,22 +282,6 @@ func (o *Op) takeAssignment(now time.Time, m Message) transport.Verdict {
 		}
 	}
 	return transport.Used
-}
-
-// slowMember returns the rank of the one member of the operation's group whose own
-// network is its limit, or -1. If there are several, none is better placed to help.
-func (o *Op) slowMember() int {
-	j, slow := o.attempt.job, -1
-	for rank := range j.sites {
-		if !j.host.access.Table.Lag(j.placement.Host(o.name.Group, rank)).Choked {
-			continue
-		}
-		if slow >= 0 {
-			return -1
-		}
-		slow = rank
-	}
-	return slow
 }
 
 // ringOrder is the same for all of a step's slices.

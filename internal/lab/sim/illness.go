@@ -198,6 +198,12 @@ func (p *pipe) TakeLosses() (delivered, resent int) {
 	return delivered, resent
 }
 
+// TakeCarried implements access.Gauged.
+func (p *pipe) TakeCarried() (bytes int) {
+	bytes, p.carried = p.carried, 0
+	return bytes
+}
+
 // Backlog implements access.Gauged.
 func (p *pipe) Backlog() (wait time.Duration, choked bool) {
 	for _, chunks := range p.waiting[1:] {

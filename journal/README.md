@@ -25,6 +25,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
+- [reordering.md](reordering.md): lanes measure how far packets are overtaken
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking
@@ -44,6 +45,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
 - [verified-copies.md](verified-copies.md): copies trust neither names, times nor the cache
 - [merging-through-links.md](merging-through-links.md): one rename turns all of a folder's names from the old files to the new
+- [detours.md](detours.md): a tree's edge is any mix of paths through other sites
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
 
 **The sum**
@@ -81,6 +83,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 **PyTorch**
 - [agent.md](agent.md): one agent for a host, and shared memory
 - [pytorch.md](pytorch.md): the first design
+- [run-once.md](run-once.md): why a script runs once, and only sums are repeated
 - [undo.md](undo.md): one log undoes whatever an aborted step wrote
 - [backend.md](backend.md): every call of PyTorch's, made from a few operations
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs

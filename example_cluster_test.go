@@ -35,7 +35,10 @@ func startCluster(sites ...string) *exampleCluster {
 	for _, site := range sites {
 		settings := must(config.LoadNode(config.NodeFile(dir, pki.Identity{Role: pki.Relay, Site: site})))
 		relay := must(node.NewRelay(settings, slog.New(slog.DiscardHandler)))
-		relays.Go(func() { relay.Run(ctx) })
+		relays.Go(func() {
+			defer relay.Retire()
+			relay.Run(ctx)
+		})
 	}
 	return &exampleCluster{sites, dir, func() {
 		cancel()

@@ -47,7 +47,8 @@ func onlyHost(t *testing.T) *braid.Endpoint {
 		if errors.Is(err, unix.EADDRINUSE) {
 			continue
 		}
-		t.Cleanup(drive.Go(context.Background(), must(relay, err).Run))
+		t.Cleanup(must(relay, err).Retire)
+		t.Cleanup(drive.Go(context.Background(), relay.Run))
 		e := must(braid.Open(config.NodeFile(dir, pki.Identity{Role: pki.Host, Site: "a"}), braid.WithLogger(quiet)))
 		t.Cleanup(func() { e.Close() })
 		return e

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (r *Relay) newRuns() runs {
 	s.desk = panel.NewDesk(acceptor, notary, s.waiting.Raise)
 	return s
 }
+
+// Retire deletes what the relay keeps outside its folders, once Run has returned. It is for a cluster that will not run again.
+func (r *Relay) Retire() { _ = os.Remove(r.runs.anchor.Path) } // most have none
 
 // lastWrite is how long a relay that is ending waits for its disk: longer than any but a hung one takes.
 const lastWrite = 2 * panel.SlowDisk

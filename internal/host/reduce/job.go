@@ -35,15 +35,19 @@ type Job struct {
 	id   uint64
 	cfg  Config
 
+	latest    *Attempt // until it stops
 	placement mesh.Placement
 	sites     []mesh.Site // by rank
 	set       mesh.SiteSet
 	rank      int
 	weights   Weights
 
-	scheduler *schedule.Scheduler
-	planned   bool // a controller has been alive since the job began
-	turn      int  // the root of the next slice of a ring
+	scheduler  *schedule.Scheduler
+	planned    bool                   // a controller has been alive since the job began
+	capacities map[mesh.Host]capacity // this host's too
+	calmSteps  int                    // see slowStart
+	limitSeen  time.Time              // when any host was last known to have met its limit
+	turn       int                    // the root of the next slice of a ring
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
@@ -59,11 +63,15 @@ type Job struct {
 
 // NewJob returns a job that needs SetMembers. Its messages carry id.
 func (h *Host) NewJob(id uint64, cfg Config) *Job {
-	return &Job{host: h, id: id, cfg: cfg, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
+	return &Job{host: h, id: id, cfg: cfg, calmSteps: calmAfter - 1, capacities: map[mesh.Host]capacity{}, openings: map[uint32]opening{}, residuals: map[residualName]*residual{}}
 }
 
 // SetMembers says whom the next attempts are among, this host's site included. Weights are by rank, or nil for equal ones.
+// It stops the last attempt, whose trees are by the old ranks.
 func (j *Job) SetMembers(p mesh.Placement, weights []int) {
+	if j.latest != nil {
+		j.latest.Stop()
+	}
 	j.placement, j.sites = p, p.Sites()
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.host.sender.Self().Site)
 	j.weights = newWeights(weights, len(j.sites))
@@ -93,5 +101,5 @@ func (j *Job) Admit(now time.Time, from mesh.Host, m *Message) bool {
 	if m.overloaded {
 		j.spareUntil(now.Add(rawHold))
 	}
-	return true
+	return m.Kind != kindCapacity || j.hearCapacity(now, from, m)
 }

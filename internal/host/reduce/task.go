@@ -26,6 +26,7 @@ type Task struct {
 	finish func(*Task, time.Time)
 	op     *Op
 	lease  *Lease
+	made   time.Time
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any
@@ -97,6 +98,7 @@ func (o *Op) newTask(run func(*Task, *codec.Worker), finish func(*Task, time.Tim
 func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
 	t := o.newTask(run, finish)
 	t.sum.Slice, t.clock = o.coding(now, i), o.attempt.job.host.Clock
+	t.made = now
 	return t
 }
 

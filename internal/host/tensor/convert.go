@@ -41,18 +41,30 @@ func Narrow(dst, f32 []byte, t DType) {
 
 func widenPortable(f32, src []byte, t DType) {
 	if t == BF16 {
-		for at := 0; at < len(src); at += 2 {
-			putF32(f32[2*at:], fromBF16(binary.LittleEndian.Uint16(src[at:])))
+		le := binary.LittleEndian
+		for ; len(src) >= 8 && len(f32) >= 16; f32, src = f32[16:], src[8:] {
+			four := le.Uint64(src)
+			le.PutUint64(f32, four<<48>>32|four>>16<<48)
+			le.PutUint64(f32[8:], four>>32<<48>>32|four>>48<<48)
 		}
-		return
 	}
 	for at := 0; at < len(src); at += 2 {
-		putF32(f32[2*at:], fromF16(binary.LittleEndian.Uint16(src[at:])))
+		half := binary.LittleEndian.Uint16(src[at : at+2])
+		if t == BF16 {
+			putF32(f32[2*at:2*at+4], fromBF16(half))
+		} else {
+			putF32(f32[2*at:2*at+4], fromF16(half))
+		}
 	}
 }
 
 func narrowPortable(dst, f32 []byte, t DType) {
 	for at := 0; at < len(dst); at += 2 {
-		put(dst[at:], t, getF32(f32[2*at:]))
+		f := getF32(f32[2*at : 2*at+4])
+		if t == BF16 {
+			binary.LittleEndian.PutUint16(dst[at:at+2], toBF16(f))
+		} else {
+			binary.LittleEndian.PutUint16(dst[at:at+2], toF16(f))
+		}
 	}
 }

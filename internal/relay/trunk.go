@@ -73,7 +73,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
 		link = control.Describe(1)
 	}
-	control.Compare(lanes.Rate, lanes.paced == 0)
+	control.Compare(lanes.Rate, lanes.paced == 0, 2*lanes.bypassed >= lanes.active)
 	if udp, tcp, limited := control.LimitsUDP(); limited {
 		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.UDPLimited, Subject: mesh.Subject{Role: mesh.LinksRole, Site: ld.cfg.Site}, Sites: mesh.SetOf(to),
 			Detail: fmt.Sprintf("to %s carry TCP much faster than UDP, so lanes use TCP (one carried %.0f Mbit/s against %.0f)", mesh.SitesMark, tcp*8/1e6, udp*8/1e6)})
@@ -99,6 +99,7 @@ type laneSum struct {
 	mesh.Link
 	working, active int
 	paced, full     int // of the active ones
+	bypassed        int // likewise
 	sending         int // of those that stand by, and yet have chunks waiting
 	payload         float64
 	through         int64
@@ -123,6 +124,9 @@ func (ld *lead) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum 
 		sum.Wait += (l.Wait - sum.Wait) / time.Duration(sum.active)
 		if l.Full {
 			sum.full++
+		}
+		if feedback.Bypassed {
+			sum.bypassed++
 		}
 		if feedback.Payload > 0 {
 			sum.paced++

@@ -50,6 +50,9 @@ const MaxSlots = 64
 
 // Feedback is what one lane has learnt since its relay's last report.
 type Feedback struct {
+	// Bypassed says that TCP's pings get past a queue in which the lane's packets wait.
+	Bypassed bool
+
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
@@ -68,13 +71,12 @@ type Pace struct {
 	Way      Way
 }
 
-// Way is how a UDP lane is to cross a link.
+// Way is the protocol by which lanes are to cross a link.
 type Way uint8
 
-// The ways, in the order in which they are tried.
+// The ways.
 const (
-	FewPorts Way = iota
-	ManyPorts
+	OverUDP Way = iota
 	OverTCP
 )
 

@@ -14,20 +14,20 @@ import (
 // fallbackTime is how long the preferred lane has to come up, or back, alone.
 const fallbackTime = time.Second
 
-// Fallback is a preferred lane, and a second that stands in while the first is down or on probation, or the advice is mesh.OverTCP. It is a Lane.
+// Fallback is a preferred lane, and a second that stands in while the first is down or blocked, or the advice is mesh.OverTCP. It is a Lane.
 type Fallback struct {
 	source            Source
 	preferred, second Lane
-	changed           drive.Signal // the preferred lane has come up or gone down, or wanted has changed
+	changed           drive.Signal // one of the flags below has
 	preferredUp       atomic.Bool
-	secondRuns        atomic.Bool
+	absent            atomic.Bool // the preferred lane has been down for fallbackTime
+	blocked, watched  atomic.Bool // by the comparison
 	secondUp, advised atomic.Bool
-	doubted           atomic.Bool  // the preferred lane is on probation
-	queue             atomic.Int64 // the time that its packets last spent in one
+	queue             atomic.Int64 // the time that the preferred lane's packets last spent in one
 
-	mu        sync.Mutex // orders the two lanes' reports; after their locks, before the source's
-	advice    [2]Advice  // the last that each was given
-	probation probation
+	mu         sync.Mutex // orders the two lanes' reports; after their locks, before the source's
+	advice     [2]Advice  // the last that each was given
+	comparison comparison
 }
 
 // NewFallback makes both lanes, each with its own view of source.
@@ -37,56 +37,50 @@ func NewFallback(source Source, preferred, second func(Source) Lane) *Fallback {
 	return f
 }
 
-// Run implements Lane.
+// Run implements Lane. The second lane runs while it is to carry, or to ping for the comparison.
 func (f *Fallback) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	wg.Go(func() { f.preferred.Run(ctx) })
-	for ctx.Err() == nil {
-		var overdue <-chan time.Time
-		if f.wanted() {
-			overdue = time.After(0)
-		} else if !f.preferredUp.Load() {
+	defer drive.Go(ctx, f.preferred.Run)()
+	var overdue <-chan time.Time
+	var stop func()
+	for carried := false; ctx.Err() == nil; {
+		if f.preferredUp.Load() {
+			overdue = nil
+			f.absent.Store(false)
+		} else if overdue == nil {
 			overdue = time.After(fallbackTime + 2*time.Duration(f.queue.Load())) // handshakes would only lengthen it
+		}
+		carries, watches := f.wanted(), f.watched.Load()
+		if stop != nil && !carries && (carried || !watches) { // stopping makes it give back its frames
+			stop()
+			stop = nil
+		}
+		if carried = carries; stop == nil && (carries || watches) {
+			stop = drive.Go(ctx, f.second.Run)
 		}
 		select {
 		case <-ctx.Done():
 		case <-f.changed:
 		case <-overdue:
-			f.standIn(ctx)
+			f.absent.Store(true)
 		}
 	}
-	wg.Wait()
-}
-
-// wanted reports whether the second lane is to carry, though the preferred one be up.
-func (f *Fallback) wanted() bool { return f.advised.Load() || f.doubted.Load() }
-
-// standIn runs the second lane for as long as it is wanted.
-func (f *Fallback) standIn(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	f.secondRuns.Store(true)
-	running.Go(func() { f.second.Run(ctx) })
-	for ctx.Err() == nil && (f.wanted() || !f.preferredUp.Load()) {
-		select {
-		case <-ctx.Done():
-		case <-f.changed:
-		}
+	if stop != nil {
+		stop()
 	}
-	cancel()
-	running.Wait()
-	f.secondRuns.Store(false)
 }
+
+// wanted reports whether the second lane is to carry, once it is up.
+func (f *Fallback) wanted() bool { return f.advised.Load() || f.blocked.Load() || f.absent.Load() }
 
 // StandingIn reports whether the second lane speaks to the source because the preferred one does not work.
 func (f *Fallback) StandingIn() bool {
-	return f.secondRuns.Load() && (!f.preferredUp.Load() || (f.doubted.Load() && f.secondUp.Load()))
+	return (f.absent.Load() && !f.preferredUp.Load()) || (f.blocked.Load() && f.secondUp.Load())
 }
 
 // Wake implements Lane.
 func (f *Fallback) Wake() {
 	f.preferred.Wake()
-	if f.secondRuns.Load() {
+	if f.wanted() {
 		f.second.Wake()
 	}
 }
@@ -118,34 +112,30 @@ func (g gate) Return(now time.Time, f *wire.Frame) { g.source.Return(now, f) }
 func (g gate) Report(now time.Time, s State) Advice {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.weigh(now, s)
-	if g.lane == preferredLane && s.Up != g.preferredUp.Load() {
-		g.preferredUp.Store(s.Up)
-		g.changed.Raise()
+	c := &g.comparison
+	if g.lane == preferredLane {
+		c.noteUDP(now, s, g.advice[preferredLane].Pace)
+		s.Feedback.Bypassed = c.bypassed(now)
+		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
+		g.set(&g.preferredUp, s.Up)
+	} else {
+		c.noteTCP(now, s, g.secondUp.Swap(s.Up) && !s.Up)
 	}
-	if g.lane == secondLane {
-		g.secondUp.Store(s.Up)
-	}
+	g.set(&g.blocked, c.blocked(now))
+	g.set(&g.watched, c.pingEvery(now) > 0)
 	if g.open() {
 		g.advice[g.lane] = g.source.Report(now, s)
-		if advised := g.advice[g.lane].Pace.Way == mesh.OverTCP; advised != g.advised.Load() {
-			g.advised.Store(advised)
-			g.changed.Raise()
-		}
+		g.set(&g.advised, g.advice[g.lane].Pace.Way == mesh.OverTCP)
 	}
-	return g.advice[g.lane]
+	advice := g.advice[g.lane]
+	if g.lane == secondLane && !g.wanted() {
+		advice.OnlyPing = max(c.pingEvery(now), fastPing)
+	}
+	return advice
 }
 
-// weigh begins and ends probations. It needs g.mu.
-func (g gate) weigh(now time.Time, s State) {
-	if g.lane == secondLane {
-		g.probation.noteSecond(now, s, g.secondUp.Load() && !s.Up && g.preferredUp.Load())
-	} else {
-		g.probation.notePreferred(now, s, g.preferredUp.Load() && !s.Up)
-		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
-	}
-	if doubted := now.Before(g.probation.until); doubted != g.doubted.Load() {
-		g.doubted.Store(doubted)
-		g.changed.Raise()
+func (f *Fallback) set(flag *atomic.Bool, to bool) {
+	if flag.Swap(to) != to {
+		f.changed.Raise()
 	}
 }

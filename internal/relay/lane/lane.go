@@ -51,7 +51,8 @@ type State struct {
 	// Since its last report. The slots are borrowed, and Through is 0 if nothing is in flight.
 	Feedback  mesh.Feedback
 	Sent      mesh.Sent
-	Delivered int // bytes of frames
+	Delivered int           // bytes of frames
+	Ping      time.Duration // the longest round trip of a TCP lane's pings; 0 if none was answered
 }
 
 // Queued reports whether packets have lately met a long queue. The link is then too slow for
@@ -80,4 +81,6 @@ type Advice struct {
 	Standby int
 	// Back is the capacity of the other direction, which the answers to pings must fit; 0 if it is not known.
 	Back float64
+	// OnlyPing, unless it is 0, tells a TCP lane that it is not to carry: it keeps to one connection, and pings so often.
+	OnlyPing time.Duration
 }

@@ -11,7 +11,7 @@
 //
 // Haste is added only while the link is not full. What it then passes beyond its capacity is first put down to tokens.
 //
-// A long queue at rest makes a link shared at once, from any mode, and a turn at many ports (way.go) starts it anew.
+// A long queue at rest makes a link shared at once, from any mode.
 // When capacity falls, either the link has shrunk or another tenant has come. Pulses tell which
 // (share.go). Beside tenants the rate is at least the operator's share of the whole link.
 //
@@ -31,7 +31,7 @@
 //	loss.go     how much of the loss is overflow, and how much chance
 //	flood.go    a link whose queue has grown to seconds
 //	share.go    the pulses
-//	way.go      whether more ports, or TCP, get past a policer
+//	way.go      whether TCP gets past a limit on UDP
 //	probe.go    measuring a link that has no work, and the budget for that
 //	proof.go    how far to believe a probe that nothing slowed
 //	site.go     what the links have in common

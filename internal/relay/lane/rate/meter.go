@@ -112,9 +112,6 @@ func (m *Meter) ProbeAt() time.Duration {
 // Batch returns how many bytes to send at once.
 func (m *Meter) Batch() int { return int(m.pace.Batch) }
 
-// Way returns how to cross the link.
-func (m *Meter) Way() mesh.Way { return m.pace.Way }
-
 // Capacity returns the lane's part of the link's.
 func (m *Meter) Capacity() float64 { return max(m.pace.Capacity, leastRate) }
 

@@ -1,96 +1,96 @@
 package rate
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// A link that drops packets and never queues them is policed. The policer may count all traffic,
-// each flow, or only UDP, and nothing but trying tells which. So each way gets a turn at real work.
+// TCP carries a link where it delivers much more than UDP. It is measured on real work, and only if there is a sign that UDP has a limit
+// of its own: TCP's pings get past its queue, or the link is policed. All lanes change together, or TCP would win by pushing the others aside.
 
 const (
-	// A turn is turnTime and turnTrips of work, in which TCP reaches its height.
-	turnTime  = time.Second
-	turnTrips = 12
-	// Turns begin only after longWork with no pause. A turn at a worse way can triple a step as short as itself.
+	// TCP is measured over trialTime and trialTrips of work, in which it reaches its height.
+	trialTime  = time.Second
+	trialTrips = 12
+	// No ping shows whose a policer is, and a trial that fails can triple a step as short as itself.
+	// So there it waits for longWork with no pause, or for muchWork in all.
 	longWork = 7 * time.Second
-	// The choice is kept for wayLife, since policers are seldom changed and the turns cost some seconds.
+	muchWork = 2 * time.Minute
+	// TCP bears loss badly, so it must win by more than a link's capacity swings: by bypassGain if it is known to pass UDP's queue, and else by policerGain.
+	bypassGain  = 1.5
+	policerGain = 3
+	// The choice is kept for wayLife, since such limits are seldom changed and a trial costs some seconds.
 	wayLife = time.Hour
 )
 
-// worthIt is by how many times a way must beat the best before it. Many ports cost only some reordering.
-// TCP bears loss badly, so it must win by more than a link's capacity swings.
-var worthIt = [...]float64{mesh.ManyPorts: 1.5, mesh.OverTCP: 3}
-
-// ways chooses a link's way. The zero value has FewPorts.
+// ways chooses between UDP and TCP. The zero value has UDP.
 type ways struct {
-	present, best      mesh.Way
-	connecting         bool          // TCP's turn has come, and UDP still carries
-	policed            float64       // the capacity that set the turns off; 0 outside them
-	worked             time.Duration // in this turn
+	present            mesh.Way
+	connected          bool          // TCP has carried in this trial
+	policed, worked    time.Duration // work under a policer, and in this trial
 	at, chosen, paused time.Duration // on the site's clock
 
-	recent float64                   // the rate delivered
-	peaks  [mesh.OverTCP + 1]float64 // of that, in each way's turn
+	recent   float64 // the rate delivered
+	udp, tcp float64 // the capacity before the trial, and the most delivered in it
+	needed   float64 // for TCP to win
 }
 
-// telling returns the rate from which a turn counts though the link is not full. Once many ports have won,
-// it is the one that they needed: the work may never offer TCP more, and its turn would not end.
-func (w *ways) telling() float64 {
-	return cmp.Or(worthIt[w.best], worthIt[w.present]) * w.peaks[mesh.FewPorts]
-}
-
-// Compare takes the rate at which the lanes are delivering frames, and whether they do so over TCP. Call it after Learn or Carried.
-func (l *Link) Compare(delivered float64, overTCP bool) {
+// Compare takes the rate at which the lanes are delivering frames, whether they do so over TCP,
+// and whether TCP gets past their queue. Call it after Learn or Carried.
+func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 	w, now := &l.ways, l.trunk.Clock
-	elapsed := min(max(now-w.at, 0), turnTime)
+	elapsed := min(max(now-w.at, 0), trialTime)
 	w.at = now
 	w.recent += (delivered - w.recent) * weight(elapsed, slowMemory) // a slow link delivers a frame only now and then
 	switch {
-	case w.chosen != 0 && now-w.chosen > wayLife:
-		*w = ways{paused: now}
-	case w.policed == 0 && w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
+	case w.chosen != 0:
+		if now-w.chosen > wayLife {
+			*w = ways{at: now, paused: now}
+		}
+	case w.present == mesh.OverTCP:
+		if overTCP {
+			l.tryTCP(elapsed)
+		}
+	case w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
 		w.paused = now
 	case l.pulsing(): // beside tenants, the operator's share is the limit
-	case overTCP && w.present != mesh.OverTCP: // lanes have fallen back by themselves, which says nothing of this way
-		w.recent = 0
-	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:
-		w.connecting = true
-	case w.connecting: // hosts offer a link no more than its capacity
-		w.connecting = false
-		l.setCapacity(2 * worthIt[mesh.OverTCP] * w.policed)
-	case w.policed == 0 && w.chosen == 0 && l.queueless() && now-w.paused > longWork:
-		w.policed = l.capacity
-	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < w.telling():
-		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a policer of their own.
-	case w.policed > 0 && w.recent > min(l.capacity, w.policed)/4: // less is a pause in the work
-		w.worked += elapsed
-		w.peaks[w.present] = max(w.peaks[w.present], w.recent)
+	case overTCP: // lanes have fallen back by themselves
+	case bypassed:
+		w.begin(l.capacity, bypassGain)
+	case l.queueless():
+		if w.policed += elapsed; w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
+			w.begin(l.capacity, policerGain)
+		}
 	}
-	if w.worked < turnTime+turnTrips*l.trunk.RTT {
-		return
-	}
-	if w.peaks[w.present] > worthIt[w.present]*w.peaks[w.best] {
-		w.best = w.present
-	}
-	w.worked, w.recent = 0, 0
+}
+
+func (w *ways) begin(capacity, gain float64) {
+	w.present, w.udp, w.needed = mesh.OverTCP, capacity, gain*capacity
+}
+
+// tryTCP takes some time of the trial.
+func (l *Link) tryTCP(elapsed time.Duration) {
+	w, now := &l.ways, l.trunk.Clock
 	switch {
-	case w.present == mesh.FewPorts && !l.queueless(): // it has shown a queue after all
-		*w = ways{paused: now}
-	case w.present == mesh.FewPorts:
-		w.present = mesh.ManyPorts
-		l.become(starting)
-	case w.present == mesh.ManyPorts && l.queueless():
-		w.present = mesh.OverTCP
-	default:
-		w.present, w.policed, w.chosen = w.best, 0, now
+	case !w.connected: // hosts offer a link no more than its capacity
+		w.connected, w.recent = true, 0
+		l.setCapacity(2 * policerGain * w.udp)
+	case now-l.fullAt > trialTime/4 && w.recent < w.needed:
+		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a limit of their own.
+	case w.recent > min(l.capacity, w.udp)/4: // less is a pause in the work
+		w.worked, w.tcp = w.worked+elapsed, max(w.tcp, w.recent)
+	}
+	if w.worked >= trialTime+trialTrips*l.trunk.RTT {
+		w.chosen = now
+		if w.tcp <= w.needed {
+			w.present = mesh.OverUDP
+		}
 	}
 }
 
 // LimitsUDP returns what the link carried over UDP and over TCP, if TCP has been chosen for it.
 func (l *Link) LimitsUDP() (udp, tcp float64, chosen bool) {
 	w := &l.ways
-	return max(w.peaks[mesh.FewPorts], w.peaks[mesh.ManyPorts]), w.peaks[mesh.OverTCP], w.best == mesh.OverTCP
+	return w.udp, w.tcp, w.chosen != 0 && w.present == mesh.OverTCP
 }

@@ -7,6 +7,7 @@
 package tcp
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -94,12 +95,18 @@ func (l *Lane) Run(ctx context.Context) {
 			if time.Since(began) > min(slowDial, dialTrips*leastTrip(conn)+crawlQueue) {
 				dial = l.inTurn()
 			}
-			for range dataConns {
-				conns.Go(func() { l.keepUp(ctx, dial, false) })
-			}
+			conns.Go(func() {
+				for l.onlyPing() > 0 && ctx.Err() == nil {
+					sleep(ctx, reportTime/5)
+				}
+				for range dataConns {
+					conns.Go(func() { l.keepUp(ctx, dial, false) })
+				}
+			})
 		})
 		return conn, nil
 	}
+	l.report(time.Now()) // for the advice
 	conns.Go(func() { l.keepUp(ctx, dialFirst, true) })
 	for ctx.Err() == nil {
 		sleep(ctx, reportTime)
@@ -107,6 +114,15 @@ func (l *Lane) Run(ctx context.Context) {
 	}
 	l.source.Report(time.Now(), lane.State{})
 	conns.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state.Up = false // it may be run again
+}
+
+func (l *Lane) onlyPing() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.advice.OnlyPing
 }
 
 type dialer = func(context.Context) (*secure.Conn, error)
@@ -172,7 +188,7 @@ func (l *Lane) report(now time.Time) {
 	}
 	s.Up = now.Sub(l.heard) < patience && (s.Up || l.open > 0)
 	l.advice = l.source.Report(now, *s)
-	s.Sent, s.Delivered = mesh.Sent{}, 0
+	s.Sent, s.Delivered, s.Ping = mesh.Sent{}, 0, 0
 }
 
 // unanswered is a frame that has been written.
@@ -301,7 +317,7 @@ func (l *Lane) next(ctx context.Context, c *connection) *wire.Frame {
 	control := c.control
 	wake, ping := l.data, (<-chan time.Time)(nil)
 	if control {
-		wake, ping = l.control, time.After(pingTime)
+		wake, ping = l.control, time.After(cmp.Or(l.onlyPing(), pingTime))
 		if l.crawls() {
 			ping = time.After(crawlPing)
 		}
@@ -357,8 +373,10 @@ func (l *Lane) freeOldest(c *connection) bool {
 	l.heard = time.Now()
 	u := c.sent.Pop()
 	c.answered, c.delivered = l.heard, c.delivered || len(u.frame.B) > 0
-	if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
-		l.state.RTT = rtt
+	rtt := l.heard.Sub(u.since)
+	l.state.RTT = min(cmp.Or(l.state.RTT, rtt), rtt)
+	if len(u.frame.B) == 0 {
+		l.state.Ping = max(l.state.Ping, rtt)
 	}
 	l.state.Delivered += len(u.frame.B)
 	l.carried = l.carried || len(u.frame.B) > 0

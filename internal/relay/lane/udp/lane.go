@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -86,9 +85,6 @@ func (l *Lane) Run(ctx context.Context) {
 		batch, size := l.sender.Poll(now, buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
 		deadline, slack := deadline.Add(l.sender.Rest()), l.sender.rate.TimeFor(l.sender.burst())
-		if l.sender.rate.Way() == mesh.ManyPorts {
-			flows = maxFlows
-		}
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -64,57 +63,41 @@ func TestTheSecondLaneStandsInWheneverThePreferredOneIsDown(t *testing.T) {
 	})
 }
 
-// A firewall that passes a few UDP packets a second brings the preferred lane up again and again.
-func TestAPreferredLaneThatKeepsFallingIsPutOnProbation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := endless{make(chan State, 1000)}
-		preferred, second := &puppet{running: make(chan struct{}, 1)}, &puppet{running: make(chan struct{}, 1)}
-		f := NewFallback(source,
-			func(s Source) Lane { preferred.Source = s; return preferred },
-			func(s Source) Lane { second.Source = s; return second })
-		go f.Run(t.Context())
-		// pass returns for how many of so many tenths of a second the second lane carried.
-		pass := func(tenths int, works func(tenth int) bool) (carried int) {
-			for tenth := range tenths {
-				time.Sleep(100 * time.Millisecond)
-				preferred.Report(time.Now(), State{Up: works(tenth)})
-				synctest.Wait()
-				if len(second.running) > 0 {
-					second.Report(time.Now(), State{Up: true})
+// A firewall that passes a few UDP packets a second brings the preferred lane up again and again. So does a link that blinks, but it stops TCP too.
+func TestTheSecondLaneStandsInForOneThatKeepsFallingOnlyIfItDoesNotFallToo(t *testing.T) {
+	for name, firewall := range map[string]bool{"a firewall": true, "outages": false} {
+		synctest.Test(t, func(t *testing.T) {
+			source := endless{make(chan State, 2000)}
+			preferred, second := &puppet{running: make(chan struct{}, 1)}, &puppet{running: make(chan struct{}, 1)}
+			f := NewFallback(source,
+				func(s Source) Lane { preferred.Source = s; return preferred },
+				func(s Source) Lane { second.Source = s; return second })
+			go f.Run(t.Context())
+			// pass returns for how many of so many tenths of a second the second lane carried.
+			pass := func(tenths int, works func(tenth int) bool) (carried int) {
+				for tenth := range tenths {
+					time.Sleep(100 * time.Millisecond)
+					preferred.Report(time.Now(), State{Up: works(tenth)})
+					synctest.Wait()
+					if state := (State{Up: true}); len(second.running) > 0 {
+						if firewall || works(tenth) {
+							state.Ping = 50 * time.Millisecond
+						}
+						second.Report(time.Now(), state)
+					}
+					if second.carries() || f.StandingIn() {
+						carried++
+					}
 				}
-				if second.carries() {
-					carried++
-				}
+				return carried
 			}
-			return carried
-		}
-		if carried := pass(300, func(tenth int) bool { return tenth%5 < 3 }); carried < 250 {
-			t.Errorf("the second lane carried for %d tenths of a second in 300", carried)
-		}
-		pass(200, func(int) bool { return true })
-		if !preferred.carries() || len(second.running) > 0 {
-			t.Error("the preferred lane has not taken over, though it is well again")
-		}
-	})
-}
-
-func TestASlowLaneThatIsFullGivesTheSecondATry(t *testing.T) {
-	for name, c := range map[string]struct{ secondRate, least, most int }{
-		"UDP is shaped":    {2e6, 250, 300},
-		"the link is slow": {10e3, 1, 7},
-	} {
-		var p probation
-		tried := 0
-		for second := range 300 {
-			now := time.Unix(1e9+int64(second), 0)
-			p.notePreferred(now, State{Up: true, Full: true, Trip: time.Second, Feedback: mesh.Feedback{Slots: []mesh.Slot{{Sent: 10e3}}}}, false)
-			if now.Before(p.until) {
-				tried++
-				p.noteSecond(now, State{Up: true, Full: true, Delivered: c.secondRate}, false)
+			if carried := pass(300, func(tenth int) bool { return tenth%5 < 3 }); (firewall && carried < 250) || (!firewall && carried > 0) {
+				t.Errorf("with %s, the second lane carried for %d tenths of a second in 300", name, carried)
 			}
-		}
-		if tried < c.least || tried > c.most {
-			t.Errorf("where %s, the second lane carried for %d s of 300", name, tried)
-		}
+			pass(200, func(int) bool { return true })
+			if !preferred.carries() || len(second.running) > 0 {
+				t.Errorf("after %s, the preferred lane has not taken over alone", name)
+			}
+		})
 	}
 }

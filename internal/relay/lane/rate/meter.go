@@ -67,6 +67,15 @@ func (w *window) add(now, period, value time.Duration) {
 func (w *window) min() time.Duration { return min(w.least[0], w.least[1]) }
 func (w *window) max() time.Duration { return max(w.most[0], w.most[1]) }
 
+// Base is the least of some delays, over as long as a Meter takes its own. The zero value is ready.
+type Base struct{ delays window }
+
+// Add takes a delay.
+func (b *Base) Add(now, delay time.Duration) { b.delays.add(now, basePeriod, delay) }
+
+// Least returns the least.
+func (b *Base) Least() time.Duration { return b.delays.min() }
+
 // NewMeter returns the meter of a lane that has been told nothing.
 func NewMeter() Meter {
 	return Meter{pace: mesh.Pace{Rate: mesh.AssumedCapacity, Capacity: mesh.AssumedCapacity, Loss: firstLoss}, loss: firstLoss, packets: firstWeight / packetSize}

@@ -48,6 +48,7 @@ type packet struct {
 	at       time.Duration
 	size     uint16
 	why      purpose
+	port     uint8
 	resolved bool
 }
 
@@ -106,9 +107,10 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 		return nil
 	}
 	newest := *s.sent.At(int(a.newest - s.first))
+	s.timeMarks(a)
 	if a.newest > s.newest {
 		s.newest = a.newest
-		s.rate.Time(s.now, newest.at, a.arrived)
+		s.rate.Time(s.now, newest.at, a.arrived-s.ports.longer(int(newest.port)))
 	}
 	if !s.up && !s.rate.Swamped() { // which is no outage: the link has shrunk, and the lead must hear of what it lost
 		s.revived = s.now
@@ -121,10 +123,12 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 		if n%64 == 0 {
 			word = a.word(n)
 		}
-		if p, arrived := s.sent.At(int(n-s.first)), word>>(n%64)&1 != 0; !p.resolved && (arrived || p.at <= overtaken) {
+		p, arrived := s.sent.At(int(n-s.first)), word>>(n%64)&1 != 0
+		if !p.resolved && (arrived || (p.at <= overtaken && p.at <= newest.at-s.ports.lag(int(p.port), int(newest.port)))) {
 			s.resolve(p, arrived)
 		}
 	}
+	s.ports.weigh(s.now, s.rate.RoundTrip()+mesh.SlotTime)
 	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {
 		s.sent.Pop()
 	}
@@ -154,6 +158,9 @@ func (s *Sender) resolve(p *packet, arrived bool) {
 	tooLarge := s.mtu.tooLarge(s.now, int(p.size)) && !s.rate.Swamped()
 	if p.why != sentProbe && (arrived || (p.at > s.revived && !tooLarge)) {
 		s.rate.Count(p.at, int(p.size)+ipOverhead, arrived)
+	}
+	if arrived || (p.why != sentProbe && p.at > s.revived && !tooLarge) {
+		s.ports.all[p.port].note(int(p.size), arrived)
 	}
 	if p.why <= sentPadding {
 		s.awaited--

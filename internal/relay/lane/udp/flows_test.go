@@ -23,18 +23,6 @@ func (s fastSource) Report(time.Time, lane.State) lane.Advice {
 	return lane.Advice{Pace: mesh.Pace{Rate: s.capacity, Capacity: s.capacity}}
 }
 
-func TestALaneHeldToAFlowsCapOpensAnother(t *testing.T) {
-	if got := flowsFor(1000 * mbit); got != 1 {
-		t.Errorf("a lane of 1 Gbit/s uses %d flows", got)
-	}
-	const limit = 0.9 * 3000 * mbit
-	for flows := 1; flows < maxFlows; flows++ {
-		if got := flowsFor(float64(flows) * limit); got <= flows {
-			t.Errorf("with %d flows at their cap it asks for %d", flows, got)
-		}
-	}
-}
-
 func TestAFastLaneSendsFromSeveralPortsOfItsAddress(t *testing.T) {
 	far, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -70,10 +58,10 @@ func TestPortsThatALaneNoLongerUsesAreClosed(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer l.readers.Wait()
 	defer stop()
-	for range maxFlows {
-		l.send(ctx, time.Hour, maxFlows, []byte{0}, 1)
+	for port := range maxPorts {
+		l.send(ctx, time.Hour, choice{port: port, among: maxPorts}, []byte{0}, 1)
 	}
-	l.send(ctx, time.Hour+2*portPatience, 1, []byte{0}, 1)
+	l.send(ctx, time.Hour+2*portPatience, choice{among: 1}, []byte{0}, 1)
 	if i := slices.IndexFunc(l.flows[1:], func(f *outbound) bool { return f != nil }); i >= 0 {
 		t.Errorf("flow %d is kept", i+1)
 	}

@@ -18,6 +18,7 @@ import (
 // at is the address of this machine that they come to.
 func (s *Server) AwaitKnocks(l *Lane, at netip.Addr, keys Keys) (id uint32, remove func()) {
 	l.from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(at, uint16(s.Addr().Port)))
+	l.sender.ports.most = 1 // the far firewall lets in one pair
 	return s.add((*wire.Frame).Release, l.Aim, keys)
 }
 

@@ -25,8 +25,7 @@ type Lane struct {
 	from    *net.UDPAddr             // nil for any port
 	source  netip.Addr               // if it is valid, where flows on any port leave from
 	first   atomic.Pointer[outbound] // flows[0], for other goroutines
-	flows   [maxFlows]*outbound      // only Run uses them
-	turn    int
+	flows   [maxPorts]*outbound      // only Run uses them
 	readers sync.WaitGroup
 	wake    drive.Signal // from the source
 	acked   drive.Signal
@@ -39,7 +38,7 @@ type Lane struct {
 // believes of the path, or 0. The caller must then call Aim or AwaitKnocks, and Run.
 func NewLane(mtu int, id uint32, keys Keys, source lane.Source) *Lane {
 	sender := NewSender(id, keys, source, time.Now())
-	sender.jumbo = mtu > ethernetPacket+ipOverhead
+	sender.jumbo, sender.ports.most = mtu > ethernetPacket+ipOverhead, maxPorts
 	return &Lane{wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}
 }
 
@@ -83,12 +82,12 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
-		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
+		deadline, precise, from := l.sender.Deadline(), l.sender.Precise(), l.sender.ports.chosen()
 		deadline, slack := deadline.Add(l.sender.Rest()), l.sender.rate.TimeFor(l.sender.burst())
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {
-			l.send(ctx, now.Sub(l.sender.epoch), flows, batch, size)
+			l.send(ctx, now.Sub(l.sender.epoch), from, batch, size)
 			continue
 		}
 		wait := time.Until(deadline)
@@ -111,7 +110,7 @@ func (l *Lane) Run(ctx context.Context) {
 	l.sender.Close(time.Now())
 }
 
-func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
+func (l *Lane) readAcks(socket *rawio.Socket) {
 	for buf := make([]byte, MaxAck); ; {
 		n, _, err := socket.ReadMessage(buf, nil, nil)
 		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -124,9 +123,6 @@ func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
 		err = l.sender.Receive(time.Now(), buf[:n])
 		stirred := l.sender.Stirred()
 		l.mu.Unlock()
-		if err == nil {
-			f.asked.Store(0)
-		}
 		if err == nil && stirred {
 			l.acked.Raise()
 		}

@@ -47,6 +47,7 @@ type link struct {
 	wander weather.Jitter // on the way out
 	bursts weather.Bursts // likewise
 	rivals []*rival.Flow
+	routes []*route // if any, a packet first takes one of these, by its port
 
 	t      *testing.T
 	rand   *rand.Rand
@@ -177,7 +178,7 @@ func (l *link) policed(size int) bool {
 	return false
 }
 
-func (l *link) forward(packet []byte, receive func([]byte)) {
+func (l *link) forward(packet []byte, by *route, receive func([]byte)) {
 	for l.tenant > 0 && l.tenantAt < l.now {
 		l.tally.tenantOffered++
 		if _, ok := l.enqueue(l.tenantAt, 1500); ok {
@@ -191,11 +192,11 @@ func (l *link) forward(packet []byte, receive func([]byte)) {
 	}
 	size := len(packet) + ipOverhead
 	l.tally.offered += size
-	if !l.policed(size) {
+	if clear, ok := by.pass(l, size); ok && !l.policed(size) {
 		if leaves, ok := l.enqueue(l.now, size); ok {
 			l.tally.queued, l.tally.packets = l.tally.queued+leaves-l.now, l.tally.packets+1
 			if !l.bursts.Advance(leaves) {
-				l.propagate(l.wander.Release(leaves), packet, receive)
+				l.propagate(max(l.wander.Release(leaves), clear)+by.longer, packet, receive)
 			}
 			return
 		}
@@ -229,7 +230,8 @@ type flow struct {
 	link     *link
 	sender   *Sender
 	receiver *Receiver
-	alarm    time.Duration // the latest timer set
+	routes   map[uint16]*route // by port
+	alarm    time.Duration     // the latest timer set
 
 	backlog  int // frames that the source has yet to make
 	chatter  int // and control frames
@@ -253,6 +255,7 @@ func (l *link) addFlow() *flow {
 	f := &flow{link: l, lead: l.lead, size: func() int { return wire.ChunkSize }}
 	id := uint32(len(l.flows))
 	f.sender, f.receiver = NewSender(id, testKeys, f, f.now()), NewReceiver(id, testKeys, f.deliver, f.farNow())
+	f.sender.ports.most = maxPorts
 	l.flows = append(l.flows, f)
 	f.poll()
 	return f
@@ -282,8 +285,13 @@ func (f *flow) poll() {
 		if len(batch) == 0 {
 			break
 		}
+		from := f.sender.ports.chosen()
+		port := uint16(from.port + maxPorts*from.life)
 		for packet := range slices.Chunk(batch, size) {
-			l.forward(packet, f.receive)
+			l.forward(packet, l.routeOf(f, port), func(packet []byte) {
+				f.receiver.From(port)
+				f.receive(packet)
+			})
 		}
 	}
 	due := f.sender.Deadline().Sub(origin)

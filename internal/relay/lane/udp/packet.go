@@ -157,6 +157,7 @@ type ack struct {
 	arrived    time.Duration // when, on the receiver's clock
 	late       uint32        // packets that came after a higher number
 	lateBy     time.Duration // the most that one has lately been overtaken by
+	marks      []byte        // see sources.go
 	stragglers []byte        // earlier words that have lately changed: how many words back, and the word
 	words      []byte        // which packets have come: 64 a word, from the word of newest back
 }
@@ -177,6 +178,7 @@ func decodeAck(payload []byte) (ack, error) {
 	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), late: r.U32()}
 	a.lateBy = time.Duration(r.U8()) * time.Millisecond
 	size := int(r.U8()) * stragglerSize
+	a.marks = r.Rest()
 	r.Leave(outside)
 	rest := r.Rest()
 	if size > len(rest) {

@@ -36,6 +36,7 @@ type Receiver struct {
 	packets  window
 	arrived  time.Time // of the newest
 	late     reordering
+	sources  sources
 	unacked  int
 	pinged   bool
 	padded   bool // the last packet was a probe's
@@ -71,6 +72,9 @@ func Arrival(now time.Time, waited time.Duration) time.Time {
 	return now.Add(-min(max(waited, 0), forgiven))
 }
 
+// From says which port the next packets come from.
+func (r *Receiver) From(port uint16) { r.sources.next = port }
+
 // Receive takes one packet, which it borrows and overwrites.
 func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	number, payload, err := r.in.open(packet, headerSize, r.packets.newest)
@@ -90,6 +94,8 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 		}
 	} else {
 		r.late.add(now, number, r.acks+1)
+	}
+	if r.sources.add(now, number, r.acks+1) { // that another port's route is shorter is no defect
 		r.tally.Reordered++
 	}
 	r.packets.add(number)
@@ -180,7 +186,11 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 		return dst
 	}
 	newest, oldest := r.packets.newest, &r.ackedTo[r.acks%ackRepeats]
-	words := min(newest/64-*oldest/64+2, newest/64+1, maxAckWords)
+	back := newest/64 - *oldest/64
+	if r.sources.several(r.acks + 1) { // those that take a slow route back are overtaken, and as good as lost
+		back *= 3
+	}
+	words := min(back+2, newest/64+1, maxAckWords)
 	var room [maxStragglers]byte
 	stragglers := room[:0]
 	if r.late.lately(now) {
@@ -194,7 +204,8 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	start := len(dst)
 	dst, draft := wire.Begin(dst)
 	dst = be.AppendUint64(be.AppendUint64(dst, newest), uint64(r.arrived.Sub(r.epoch)))
-	dst = draft.End(append(be.AppendUint32(dst, r.late.count), r.late.milliseconds(), byte(len(stragglers))))
+	dst = append(be.AppendUint32(dst, r.late.count), r.late.milliseconds(), byte(len(stragglers)))
+	dst = draft.End(r.sources.appendMarks(dst, r.acks, newest, r.arrived))
 	for _, back := range stragglers {
 		dst = be.AppendUint64(append(dst, back), *r.packets.word(newest/64 - uint64(back)))
 	}

@@ -18,7 +18,7 @@ func TestALaneFillsALinkWhoseRoutesDiffer(t *testing.T) {
 			f, base, turn := l.addFlow(), l.delay, 0
 			l.lose = func(packet []byte) bool {
 				if &packet[0] == &l.buf[0] {
-					turn = (turn + 1) % max(flowsFor(f.sender.rate.Capacity()), 2)
+					turn = (turn + 1) % (2 + int(c.mbps/3000))
 				}
 				l.delay = base
 				if turn == 1 {

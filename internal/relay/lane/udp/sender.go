@@ -71,6 +71,7 @@ type Sender struct {
 
 	history
 	rate  rate.Meter
+	ports ports
 	mtu   mtuSearch
 	jumbo bool // this machine's own network carries jumbo frames
 
@@ -118,7 +119,7 @@ type shardOf struct {
 func NewSender(id uint32, keys Keys, source lane.Source, now time.Time) *Sender {
 	epoch := now.Add(-birth)
 	return &Sender{out: box{id: id, keys: keys}, in: box{id: id, keys: keys, acks: true}, source: source,
-		epoch: epoch, history: history{first: 1}, rate: rate.NewMeter(), mtu: mtuSearch{size: minPacket}}
+		epoch: epoch, history: history{first: 1}, rate: rate.NewMeter(), ports: ports{most: 1}, mtu: mtuSearch{size: minPacket}}
 }
 
 // Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
@@ -165,9 +166,21 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 	batch, size = s.next(now, buf[:0])
 	if len(batch) > 0 {
 		s.charge(len(batch) / size * (size + ipOverhead))
+		s.choosePort(len(batch)/size, size)
 		s.lastSent, s.deadline = s.now, s.now
 	}
 	return batch, size
+}
+
+// choosePort chooses the port for the last so many packets. Chunks and padding are spread.
+func (s *Sender) choosePort(packets, size int) {
+	start := s.sent.Len() - packets
+	p := s.sent.At(start)
+	spread := p.why == sentPadding || (p.why == sentShard && !p.shard.frame.control)
+	port := s.ports.choose(s.now, s.first+uint64(start)-1, packets*size, s.rate.Capacity(), spread)
+	for i := range packets {
+		s.sent.At(start + i).port = uint8(port)
+	}
 }
 
 // charge moves the pace on by a batch that has just gone.

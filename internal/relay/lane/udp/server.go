@@ -147,6 +147,7 @@ func (s *Server) receive(now time.Time, from *rawio.Peer, batch []byte, size int
 	}
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
+	lane.receiver.From(from.AddrPort().Port())
 	genuine := false
 	for ; len(batch) > 0; batch = batch[min(size, len(batch)):] {
 		if lane.receiver.Receive(now, batch[:min(size, len(batch))]) == nil {

@@ -1,0 +1,236 @@
+package udp
+
+import (
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
+)
+
+// The network may choose a packet's route, a bond's member or a policer by its ports. So a lane deals its batches to
+// several source ports, and moves weight from those that queue or lose more than the rest. Their queues come level,
+// and the lead sees one link. The rate is still the lead's alone, so more ports take no more of a queue that others share.
+
+const (
+	// With maxPorts, a bond of four has a member left out once in 25 times. A lane has a port for each portRate bytes a second.
+	maxPorts = 16
+	portRate = lane.Slow / 4
+	// portPatience is how long a pair of ports may go unanswered before another is tried.
+	// A broken route or a firewall's stale entry can swallow one pair and no other.
+	portPatience = 2 * time.Second
+
+	// Weights have a mean of 1. The least keeps a bad port measured.
+	leastWeight = 1.0 / 32
+	// A port's queue beyond the mean, in feedback times, lowers its part at once by promptGain, and its
+	// weight by lastingGain in each such time. With these the loop is well damped.
+	promptGain  = 0.7
+	lastingGain = 0.25
+	// A port that meets no queue while the rest do may have any amount of room, so it gains spareGain in each.
+	spareGain = 0.3
+	noQueue   = 3 * time.Millisecond
+	// Weights that nothing holds apart come level over levelTime.
+	levelTime = 10 * time.Second
+	// A route that has not been timed may be longer by untimedLag.
+	untimedLag = 40 * time.Millisecond
+)
+
+// ports is the source ports of a lane. With a most of 1 it changes nothing.
+type ports struct {
+	all         [maxPorts]port
+	most, count int
+	home        int // carries pings and control frames
+	last        int // carried the last batch
+
+	mean      time.Duration // of the last few delays
+	shortest  time.Duration // of the ports' least delays
+	nearest   time.Duration // of their excesses
+	weighedAt time.Duration
+}
+
+// port is one pair of ports. Its delays are one way, and so include the difference of two clocks.
+type port struct {
+	life  int           // changes when another pair is to take its place
+	asked time.Duration // when the first packet went of which none has arrived since; else 0
+
+	weight, part float64
+	due          float64 // the bytes that it is ahead by, over its part
+
+	timed  uint64 // no packet up to this is to be timed
+	delays rate.Base
+	delay  time.Duration // the last
+	excess time.Duration // the mean of its delays beyond the others' of the moment
+	times  int
+
+	// Since it was last weighed.
+	weighedAt  time.Duration
+	sent, lost float64
+	queued     time.Duration // the sum of timings
+	timings    int
+}
+
+// renew puts another pair in the port's place, from the packet after newest.
+func (p *port) renew(newest uint64, weight float64) {
+	*p = port{life: p.life + 1, timed: newest, weight: weight, part: weight}
+}
+
+// choose returns the port for a batch that follows the packet newest. Unless it is to be spread, that is the home.
+func (ps *ports) choose(now time.Duration, newest uint64, bytes int, capacity float64, spread bool) int {
+	count := 1 + int(min(capacity/portRate, float64(ps.most-1)))
+	for ; ps.count < count; ps.count++ {
+		ps.all[ps.count].renew(newest, 1)
+	}
+	ps.count = count
+	if ps.home >= count {
+		ps.home = 0
+	}
+	ps.last = ps.home
+	if spread {
+		ps.last = ps.deal(bytes)
+	}
+	p := &ps.all[ps.last]
+	if p.asked != 0 && now-p.asked > portPatience {
+		p.renew(newest, p.weight)
+	}
+	if p.asked == 0 {
+		p.asked = now
+	}
+	return ps.last
+}
+
+// choice is the port of a batch.
+type choice struct{ port, among, life int }
+
+func (ps *ports) chosen() choice { return choice{ps.last, ps.count, ps.all[ps.last].life} }
+
+// deal is a weighted round robin, which follows a change of weights at once.
+func (ps *ports) deal(bytes int) (next int) {
+	var whole float64
+	for i := range ps.count {
+		p := &ps.all[i]
+		whole += p.part
+		if p.due += p.part * float64(bytes); p.due > ps.all[next].due {
+			next = i
+		}
+	}
+	ps.all[next].due -= whole * float64(bytes)
+	return next
+}
+
+// time takes the delay of a port's packet.
+func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Duration) {
+	const meanOf, excessOf = 8, 16
+	p := &ps.all[i]
+	if number <= p.timed {
+		return
+	}
+	if (delay-ps.mean).Abs() > packetLife || ps.mean == 0 {
+		ps.mean = delay
+	}
+	ps.mean += (delay - ps.mean) / meanOf
+	p.timed, p.delay, p.times = number, delay, min(p.times+1, excessOf)
+	p.excess += (delay - ps.mean - p.excess) / time.Duration(p.times)
+	p.delays.Add(now, delay)
+	p.queued, p.timings = p.queued+delay-p.delays.Least(), p.timings+1
+
+	ps.shortest, ps.nearest = p.delays.Least(), p.excess
+	for i := range ps.count {
+		if other := &ps.all[i]; other.times > 0 {
+			ps.shortest, ps.nearest = min(ps.shortest, other.delays.Least()), min(ps.nearest, other.excess)
+		}
+	}
+}
+
+// longer returns how much longer a port's route is than the shortest. Its least delay may only have missed the
+// moment when a common queue was empty, so it must also have been slower than others that were timed beside it.
+func (ps *ports) longer(i int) time.Duration {
+	p := &ps.all[i]
+	if by := p.delays.Least() - ps.shortest; p.times > 0 && by > noQueue/2 && p.excess-ps.nearest > by/2 {
+		return by
+	}
+	return 0
+}
+
+// lag returns for how long a packet of one port may be overtaken by one of another.
+func (ps *ports) lag(i, by int) time.Duration {
+	switch {
+	case i == by:
+		return 0
+	case ps.all[i].times == 0:
+		return untimedLag
+	}
+	return min(max(ps.all[i].delay-ps.all[by].delay, 0)*5/4+noQueue/2, 4*untimedLag)
+}
+
+// note takes a packet whose fate is known, and says something of the route.
+func (p *port) note(bytes int, arrived bool) {
+	p.sent += float64(bytes)
+	if arrived {
+		p.asked = 0
+	} else {
+		p.lost += float64(bytes)
+	}
+}
+
+// weigh moves the weights, twice in each time that it takes to hear of a change.
+func (ps *ports) weigh(now, feedback time.Duration) {
+	if ps.count < 2 || now-ps.weighedAt < feedback/2 {
+		return
+	}
+	ps.weighedAt = now
+	all := ps.all[:ps.count]
+	var sent, lost, timed, queued float64
+	for i := range all {
+		p := &all[i]
+		sent, lost = sent+p.sent, lost+p.lost
+		if p.timings > 0 {
+			timed, queued = timed+p.weight, queued+p.weight*p.queue()
+		}
+	}
+	if lost == sent { // at rest, or in an outage
+		for i := range all {
+			all[i].sent, all[i].lost = 0, 0
+		}
+		return
+	}
+	var whole float64
+	for i := range all {
+		if all[i].sent > 0 {
+			all[i].weigh(now, feedback, queued/max(timed, leastWeight), lost/sent)
+		}
+		whole += all[i].weight
+	}
+	heaviest := ps.home
+	for i := range all {
+		p := &all[i]
+		prompt := p.part / p.weight
+		p.weight = max(p.weight*float64(len(all))/whole, leastWeight)
+		p.part = p.weight * prompt
+		if p.weight > all[heaviest].weight {
+			heaviest = i
+		}
+	}
+	if all[ps.home].weight < 0.5 {
+		ps.home = heaviest
+	}
+}
+
+// queue returns the mean of its timings, in seconds.
+func (p *port) queue() float64 { return p.queued.Seconds() / float64(p.timings) }
+
+// weigh takes the lane's mean queue and loss.
+func (p *port) weigh(now, feedback time.Duration, queue, loss float64) {
+	const mostChange = 4 // in one feedback time
+	elapsed := min(now-p.weighedAt, feedback)
+	gain, beyond := math.Log(min(max((1-p.lost/p.sent)/(1-loss), 1.0/mostChange), mostChange)), 0.0
+	if p.timings > 0 {
+		beyond = min(max((p.queue()-queue)/feedback.Seconds(), -1), 1)
+		if p.queue() < noQueue.Seconds() && queue > 2*noQueue.Seconds() {
+			gain += spareGain
+		}
+	}
+	gain -= lastingGain * beyond
+	p.weight *= math.Exp(gain*float64(elapsed)/float64(feedback) - math.Log(p.weight)*float64(elapsed)/float64(levelTime))
+	p.part = p.weight * math.Exp(-promptGain*beyond)
+	p.weighedAt, p.sent, p.lost, p.queued, p.timings = now, 0, 0, 0, 0
+}

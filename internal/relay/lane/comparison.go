@@ -104,10 +104,10 @@ func (c *comparison) pingEvery(now time.Time) time.Duration {
 	return max(every, time.Duration(min(pingBytes/max(c.capacity, 1), 1)*float64(time.Second)))
 }
 
-// noteUDP takes a report of the UDP lane, and the pace that it was last given.
-func (c *comparison) noteUDP(now time.Time, s State, pace mesh.Pace) {
+// noteUDP takes a report of the UDP lane, and its part of the link.
+func (c *comparison) noteUDP(now time.Time, s State, capacity float64) {
 	fell, elapsed := c.up && !s.Up && !s.Queued(), min(now.Sub(c.reportedAt), poorPeriod)
-	c.up, c.rtt, c.capacity, c.reportedAt = s.Up, s.RTT, pace.Capacity, now
+	c.up, c.rtt, c.capacity, c.reportedAt = s.Up, s.RTT, capacity, now
 	if c.blocked(now) { // with no work, staying up proves nothing
 		if fell {
 			c.blockedUntil = now.Add(c.block)
@@ -123,7 +123,7 @@ func (c *comparison) noteUDP(now time.Time, s State, pace mesh.Pace) {
 			c.failedAt = now
 		}
 	}
-	if !pace.Shared && !now.Before(c.queueRest) { // beside tenants the queue is theirs, and the operator's share is the limit
+	if !now.Before(c.queueRest) {
 		c.noteQueue(now, s, elapsed)
 	}
 }

@@ -16,7 +16,6 @@ type conditions struct {
 	udpLoss, tcpLoss   float64
 	udpQueue, tcpQueue time.Duration
 	dark, step         time.Duration // of each second, and of each five; no step means no rests
-	tenants            bool
 }
 
 // compare runs a comparison for five minutes. It returns the share of that in which UDP was blocked, that in which TCP pinged, and when UDP was first bypassed.
@@ -34,7 +33,7 @@ func compare(link conditions) (blocked, pinged float64, bypassed time.Duration) 
 			sent := link.udpRate / (1 - link.udpLoss) * tick.Seconds()
 			udp.Sent[mesh.First], udp.Feedback.Slots = uint64(sent), []mesh.Slot{{Sent: sent, Lost: sent * link.udpLoss, Timed: true, Queue: link.udpQueue}}
 		}
-		c.noteUDP(now, udp, mesh.Pace{Capacity: link.udpRate, Shared: link.tenants})
+		c.noteUDP(now, udp, link.udpRate)
 		every := c.pingEvery(now)
 		if every > 0 && at-lastPing >= every {
 			trip := rtt + link.tcpQueue
@@ -86,7 +85,7 @@ func TestAQueueIsUDPsOwnIfPingsDoNotMeetIt(t *testing.T) {
 		"no queue":              {conditions{udpRate: 1e7}, 0, 0},
 		"the link's":            {conditions{udpRate: 1e7, udpQueue: 12 * ms, tcpQueue: 10 * ms}, 0, 0.01},
 		"a slow link's":         {conditions{udpRate: 1e4, udpQueue: time.Second, tcpQueue: time.Second}, 0, 0.1},
-		"tenants'":              {conditions{udpRate: 1e7, udpQueue: 50 * ms, tenants: true}, 0, 0},
+		"tenants'":              {conditions{udpRate: 1e7, udpQueue: 50 * ms, tcpQueue: 45 * ms}, 0, 0.02},
 		"a shaper":              {conditions{udpRate: 1e7, udpQueue: 12 * ms}, time.Second, 0.2},
 		"a shaper, short steps": {conditions{udpRate: 1e7, udpQueue: 12 * ms, step: 100 * ms}, 30 * time.Second, 0.4},
 		"a shaper to a trickle": {conditions{udpRate: 1e4, udpQueue: time.Second}, 15 * time.Second, 0.2},

@@ -114,7 +114,7 @@ func (g gate) Report(now time.Time, s State) Advice {
 	defer g.mu.Unlock()
 	c := &g.comparison
 	if g.lane == preferredLane {
-		c.noteUDP(now, s, g.advice[preferredLane].Pace)
+		c.noteUDP(now, s, g.advice[preferredLane].Pace.Capacity)
 		s.Feedback.Bypassed = c.bypassed(now)
 		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
 		g.set(&g.preferredUp, s.Up)

@@ -54,11 +54,10 @@ func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 		}
 	case w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
 		w.paused = now
-	case l.pulsing(): // beside tenants, the operator's share is the limit
 	case overTCP: // lanes have fallen back by themselves
-	case bypassed:
+	case bypassed: // so no tenant's TCP is in that queue either
 		w.begin(l.capacity, bypassGain)
-	case l.queueless():
+	case l.queueless() && !l.pulsing(): // beside tenants, the operator's share is the limit
 		if w.policed += elapsed; w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
 			w.begin(l.capacity, policerGain)
 		}

@@ -22,7 +22,7 @@ func TestTCPHasOneTrialAnHourWhereUDPMayBeLimited(t *gotest.T) {
 		"that, and short steps":        {[2]float64{1, 7}, true, false, false, 3 * time.Second, []mesh.Way{udp, tcp}},
 		"a queue for UDP":              {[2]float64{4, 9}, false, true, false, time.Second, []mesh.Way{udp, tcp}},
 		"a queue that only pings pass": {[2]float64{9, 10}, false, true, false, time.Second, []mesh.Way{udp, tcp, udp}},
-		"tenants":                      {[2]float64{1, 7}, true, true, true, 8 * time.Second, []mesh.Way{udp}},
+		"tenants":                      {[2]float64{1, 7}, true, false, true, 8 * time.Second, []mesh.Way{udp}},
 	} {
 		l := NewLink(mesh.Link{}, new(Budget))
 		for hour := range 2 {

@@ -85,7 +85,7 @@ func TestAQueueIsUDPsOwnIfPingsDoNotMeetIt(t *testing.T) {
 		"no queue":              {conditions{udpRate: 1e7}, 0, 0},
 		"the link's":            {conditions{udpRate: 1e7, udpQueue: 12 * ms, tcpQueue: 10 * ms}, 0, 0.01},
 		"a slow link's":         {conditions{udpRate: 1e4, udpQueue: time.Second, tcpQueue: time.Second}, 0, 0.1},
-		"tenants'":              {conditions{udpRate: 1e7, udpQueue: 50 * ms, tcpQueue: 45 * ms}, 0, 0.02},
+		"tenants'":              {conditions{udpRate: 1e7, udpQueue: 50 * ms, tcpQueue: 40 * ms}, 0, 0.02},
 		"a shaper":              {conditions{udpRate: 1e7, udpQueue: 12 * ms}, time.Second, 0.2},
 		"a shaper, short steps": {conditions{udpRate: 1e7, udpQueue: 12 * ms, step: 100 * ms}, 30 * time.Second, 0.4},
 		"a shaper to a trickle": {conditions{udpRate: 1e4, udpQueue: time.Second}, 15 * time.Second, 0.2},

@@ -110,7 +110,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	s.timeMarks(a)
 	if a.newest > s.newest {
 		s.newest = a.newest
-		s.rate.Time(s.now, newest.at, a.arrived-s.ports.longer(int(newest.port)))
+		s.rate.Time(s.now, newest.at, a.arrived+s.ports.asOne(int(newest.port)))
 	}
 	if !s.up && !s.rate.Swamped() { // which is no outage: the link has shrunk, and the lead must hear of what it lost
 		s.revived = s.now
@@ -124,7 +124,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 			word = a.word(n)
 		}
 		p, arrived := s.sent.At(int(n-s.first)), word>>(n%64)&1 != 0
-		if !p.resolved && (arrived || (p.at <= overtaken && p.at <= newest.at-s.ports.lag(int(p.port), int(newest.port)))) {
+		if !p.resolved && (arrived || (p.at <= overtaken && p.at <= newest.at-s.ports.lag(s.now, int(p.port), int(newest.port)))) {
 			s.resolve(p, arrived)
 		}
 	}

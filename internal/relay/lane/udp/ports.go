@@ -12,6 +12,8 @@ import (
 // several source ports, and moves weight from those that queue or lose more than the rest. Their queues come level,
 // and the lead sees one link. The rate is still the lead's alone, so more ports take no more of a queue that others share.
 
+var promptGain, lastingGain, useMean = 0.7, 0.25, true
+
 const (
 	// With maxPorts, a bond of four has a member left out once in 25 times. A lane has a port for each portRate bytes a second.
 	maxPorts = 16
@@ -24,8 +26,6 @@ const (
 	leastWeight = 1.0 / 32
 	// A port's queue beyond the mean, in feedback times, lowers its part at once by promptGain, and its
 	// weight by lastingGain in each such time. With these the loop is well damped.
-	promptGain  = 0.7
-	lastingGain = 0.25
 	// A port that meets no queue while the rest do may have any amount of room, so it gains spareGain in each.
 	spareGain = 0.3
 	noQueue   = 3 * time.Millisecond
@@ -42,10 +42,11 @@ type ports struct {
 	home        int // carries pings and control frames
 	last        int // carried the last batch
 
-	mean      time.Duration // of the last few delays
-	shortest  time.Duration // of the ports' least delays
-	nearest   time.Duration // of their excesses
-	weighedAt time.Duration
+	mean           time.Duration // of the last few delays
+	shortest       time.Duration // of the ports' least delays
+	nearest        time.Duration // of their excesses
+	newest, beyond time.Duration // the newest packet's delay on the shortest route, and by how much the mean of all has lately been more
+	weighedAt      time.Duration
 }
 
 // port is one pair of ports. Its delays are one way, and so include the difference of two clocks.
@@ -56,11 +57,12 @@ type port struct {
 	weight, part float64
 	due          float64 // the bytes that it is ahead by, over its part
 
-	timed  uint64 // no packet up to this is to be timed
-	delays rate.Base
-	delay  time.Duration // the last
-	excess time.Duration // the mean of its delays beyond the others' of the moment
-	times  int
+	timed   uint64 // no packet up to this is to be timed
+	delays  rate.Base
+	delay   time.Duration // the last
+	excess  time.Duration // the mean of its delays beyond the others' of the moment
+	times   int
+	timedAt time.Duration
 
 	// Since it was last weighed.
 	weighedAt  time.Duration
@@ -117,8 +119,8 @@ func (ps *ports) deal(bytes int) (next int) {
 	return next
 }
 
-// time takes the delay of a port's packet.
-func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Duration) {
+// time takes the delay of a port's packet, and whether no later one of any port has arrived.
+func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Duration, newest bool) {
 	const meanOf, excessOf = 8, 16
 	p := &ps.all[i]
 	if number <= p.timed {
@@ -128,7 +130,7 @@ func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Durati
 		ps.mean = delay
 	}
 	ps.mean += (delay - ps.mean) / meanOf
-	p.timed, p.delay, p.times = number, delay, min(p.times+1, excessOf)
+	p.timed, p.timedAt, p.delay, p.times = number, now, delay, min(p.times+1, excessOf)
 	p.excess += (delay - ps.mean - p.excess) / time.Duration(p.times)
 	p.delays.Add(now, delay)
 	p.queued, p.timings = p.queued+delay-p.delays.Least(), p.timings+1
@@ -139,6 +141,19 @@ func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Durati
 			ps.shortest, ps.nearest = min(ps.shortest, other.delays.Least()), min(ps.nearest, other.excess)
 		}
 	}
+	if newest {
+		ps.newest = delay - ps.longer(i)
+	}
+	ps.beyond += (delay - ps.longer(i) - ps.newest - ps.beyond) / excessOf
+}
+
+// asOne returns what to add to the newest packet's delay, for that of one link with the shortest route and the
+// ports' mean queue. A packet that has overtaken others met less of a queue than most.
+func (ps *ports) asOne(i int) time.Duration {
+	if !useMean {
+		return -ps.longer(i)
+	}
+	return max(ps.beyond-noQueue/2, 0) - ps.longer(i)
 }
 
 // longer returns how much longer a port's route is than the shortest. Its least delay may only have missed the
@@ -152,14 +167,18 @@ func (ps *ports) longer(i int) time.Duration {
 }
 
 // lag returns for how long a packet of one port may be overtaken by one of another.
-func (ps *ports) lag(i, by int) time.Duration {
+func (ps *ports) lag(now time.Duration, i, by int) time.Duration {
+	const fresh = time.Second / 2
+	p := &ps.all[i]
 	switch {
 	case i == by:
 		return 0
-	case ps.all[i].times == 0:
+	case p.times == 0:
 		return untimedLag
+	case now-p.timedAt > fresh:
+		return ps.longer(i)*5/4 + noQueue/2
 	}
-	return min(max(ps.all[i].delay-ps.all[by].delay, 0)*5/4+noQueue/2, 4*untimedLag)
+	return min(max(p.delay-ps.all[by].delay, 0)*5/4+noQueue/2, 4*untimedLag)
 }
 
 // note takes a packet whose fate is known, and says something of the route.

@@ -172,11 +172,13 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 	return batch, size
 }
 
-// choosePort chooses the port for the last so many packets. Chunks and padding are spread.
+// choosePort chooses the port for the last so many packets. Chunks and padding are spread, unless
+// they are too few to fill any one port, and would only wait for the longest route.
 func (s *Sender) choosePort(packets, size int) {
 	start := s.sent.Len() - packets
 	p := s.sent.At(start)
 	spread := p.why == sentPadding || (p.why == sentShard && !p.shard.frame.control)
+	spread = spread && s.rate.TimeFor(s.inFlight-packets*size) > s.rate.RTT()/(2*maxPorts)
 	port := s.ports.choose(s.now, s.first+uint64(start)-1, packets*size, s.rate.Capacity(), spread)
 	for i := range packets {
 		s.sent.At(start + i).port = uint8(port)

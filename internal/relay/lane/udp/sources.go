@@ -65,16 +65,16 @@ func (s *sources) appendMarks(dst []byte, ack, newest uint64, arrived time.Time)
 	return dst
 }
 
-// timeMarks gives each port the delays that an acknowledgement tells of, the newest packet's last.
+// timeMarks gives each port the delays that an acknowledgement tells of.
 func (s *Sender) timeMarks(a ack) {
 	take := func(back uint64, later time.Duration) {
 		if back <= a.newest-s.first {
 			p := s.sent.At(int(a.newest - back - s.first))
-			s.ports.time(s.now, int(p.port), a.newest-back, a.arrived+later-p.at)
+			s.ports.time(s.now, int(p.port), a.newest-back, a.arrived+later-p.at, back == 0)
 		}
 	}
+	take(0, 0)
 	for m := a.marks; len(m) >= markSize; m = m[markSize:] {
 		take(uint64(binary.BigEndian.Uint16(m)), time.Duration(int32(binary.BigEndian.Uint32(m[2:])))*time.Microsecond)
 	}
-	take(0, 0)
 }

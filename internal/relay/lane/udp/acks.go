@@ -110,7 +110,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	s.timeMarks(a)
 	if a.newest > s.newest {
 		s.newest = a.newest
-		s.rate.Time(s.now, newest.at, a.arrived+s.ports.asOne(int(newest.port)))
+		s.rate.Time(s.now, newest.at, a.arrived-s.ports.longer(int(newest.port))) // it has met the least queue, which all share
 	}
 	if !s.up && !s.rate.Swamped() { // which is no outage: the link has shrunk, and the lead must hear of what it lost
 		s.revived = s.now

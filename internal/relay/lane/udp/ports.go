@@ -12,8 +12,6 @@ import (
 // several source ports, and moves weight from those that queue or lose more than the rest. Their queues come level,
 // and the lead sees one link. The rate is still the lead's alone, so more ports take no more of a queue that others share.
 
-var promptGain, lastingGain, useMean = 0.7, 0.25, true
-
 const (
 	// With maxPorts, a bond of four has a member left out once in 25 times. A lane has a port for each portRate bytes a second.
 	maxPorts = 16
@@ -26,6 +24,8 @@ const (
 	leastWeight = 1.0 / 32
 	// A port's queue beyond the mean, in feedback times, lowers its part at once by promptGain, and its
 	// weight by lastingGain in each such time. With these the loop is well damped.
+	promptGain  = 0.5
+	lastingGain = 0.12
 	// A port that meets no queue while the rest do may have any amount of room, so it gains spareGain in each.
 	spareGain = 0.3
 	noQueue   = 3 * time.Millisecond
@@ -42,11 +42,10 @@ type ports struct {
 	home        int // carries pings and control frames
 	last        int // carried the last batch
 
-	mean           time.Duration // of the last few delays
-	shortest       time.Duration // of the ports' least delays
-	nearest        time.Duration // of their excesses
-	newest, beyond time.Duration // the newest packet's delay on the shortest route, and by how much the mean of all has lately been more
-	weighedAt      time.Duration
+	mean      time.Duration // of the last few delays
+	shortest  time.Duration // of the ports' least delays
+	nearest   time.Duration // of their excesses
+	weighedAt time.Duration
 }
 
 // port is one pair of ports. Its delays are one way, and so include the difference of two clocks.
@@ -119,8 +118,8 @@ func (ps *ports) deal(bytes int) (next int) {
 	return next
 }
 
-// time takes the delay of a port's packet, and whether no later one of any port has arrived.
-func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Duration, newest bool) {
+// time takes the delay of a port's packet.
+func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Duration) {
 	const meanOf, excessOf = 8, 16
 	p := &ps.all[i]
 	if number <= p.timed {
@@ -141,19 +140,6 @@ func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Durati
 			ps.shortest, ps.nearest = min(ps.shortest, other.delays.Least()), min(ps.nearest, other.excess)
 		}
 	}
-	if newest {
-		ps.newest = delay - ps.longer(i)
-	}
-	ps.beyond += (delay - ps.longer(i) - ps.newest - ps.beyond) / excessOf
-}
-
-// asOne returns what to add to the newest packet's delay, for that of one link with the shortest route and the
-// ports' mean queue. A packet that has overtaken others met less of a queue than most.
-func (ps *ports) asOne(i int) time.Duration {
-	if !useMean {
-		return -ps.longer(i)
-	}
-	return max(ps.beyond-noQueue/2, 0) - ps.longer(i)
 }
 
 // longer returns how much longer a port's route is than the shortest. Its least delay may only have missed the

@@ -70,7 +70,7 @@ func (s *Sender) timeMarks(a ack) {
 	take := func(back uint64, later time.Duration) {
 		if back <= a.newest-s.first {
 			p := s.sent.At(int(a.newest - back - s.first))
-			s.ports.time(s.now, int(p.port), a.newest-back, a.arrived+later-p.at, back == 0)
+			s.ports.time(s.now, int(p.port), a.newest-back, a.arrived+later-p.at)
 		}
 	}
 	take(0, 0)

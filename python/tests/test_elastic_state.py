@@ -230,7 +230,7 @@ def raising_after_the_commit(rank):
 
 def test_a_commit_that_was_not_counted_ends_the_run(sites):
     sites.launch(raising_after_the_commit)
-    assert failed(sites.ends(), "BraidError", "enter each attempt once")
+    assert failed(sites.ends(), "BraidError", "its `with` block short")
 
 
 def with_a_layer_used_once(rank, wrap):
@@ -513,7 +513,7 @@ def test_a_load_leaves_alone_what_the_script_gave_as_a_setting():
     optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], lr=base)
     saved = optimizer.state_dict()
     saved["param_groups"][0]["lr"] = base / 2
-    braid.torch.elastic._state._load_in_place(optimizer, saved)
+    braid.torch.elastic._state.load_in_place(optimizer, saved)
     assert (base, optimizer.param_groups[0]["lr"]) == (0.5, 0.25)
 
 

@@ -13,6 +13,8 @@ const (
 	// TCP is measured over trialTime and trialTrips of work, in which it reaches its height.
 	trialTime  = time.Second
 	trialTrips = 12
+	// It is called off, until the next sign, once so much work has neither filled TCP nor gone faster.
+	vainWork = 10 * time.Second
 	// No ping shows whose a policer is, and a trial that fails can triple a step as short as itself.
 	// So there it waits for longWork with no pause, or for muchWork in all.
 	longWork = 7 * time.Second
@@ -29,6 +31,7 @@ type ways struct {
 	present            mesh.Way
 	connected          bool          // TCP has carried in this trial
 	policed, worked    time.Duration // work under a policer, and in this trial
+	vain               time.Duration // likewise, that showed nothing
 	at, chosen, paused time.Duration // on the site's clock
 
 	recent   float64 // the rate delivered
@@ -57,7 +60,7 @@ func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 	case overTCP: // lanes have fallen back by themselves
 	case bypassed: // so no tenant's TCP is in that queue either
 		w.begin(l.capacity, bypassGain)
-	case l.queueless() && !l.pulsing(): // beside tenants, the operator's share is the limit
+	case l.queueless() && !l.pulsing() && now-l.fullAt < longWork/4: // beside tenants, the operator's share is the limit
 		if w.policed += elapsed; w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
 			w.begin(l.capacity, policerGain)
 		}
@@ -77,6 +80,12 @@ func (l *Link) tryTCP(elapsed time.Duration) {
 		l.setCapacity(2 * policerGain * w.udp)
 	case now-l.fullAt > trialTime/4 && w.recent < w.needed:
 		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a limit of their own.
+		if w.recent > w.udp/16 {
+			w.vain += elapsed
+		}
+		if w.vain > vainWork {
+			*w = ways{at: now, paused: now}
+		}
 	case w.recent > min(l.capacity, w.udp)/4: // less is a pause in the work
 		w.worked, w.tcp = w.worked+elapsed, max(w.tcp, w.recent)
 	}

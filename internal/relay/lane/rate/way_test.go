@@ -71,12 +71,29 @@ func TestATrialWaitsForWorkThatCanShowSomething(t *gotest.T) {
 	}
 }
 
+// A black hole's losses once passed for a policer's, and the link then stayed on TCP for good, with no warning.
+func TestALinkThatWorkDoesNotFillKeepsToUDP(t *gotest.T) {
+	l := NewLink(mesh.Link{}, new(Budget))
+	var overTCP time.Duration
+	for ; l.trunk.Clock < 5*time.Minute; l.trunk.Clock += decideTime {
+		l.capacity, l.mode, l.dropping = 10e6, own, time.Second
+		if l.ways.present == mesh.OverTCP {
+			overTCP += decideTime
+		}
+		l.Compare(2e6, l.ways.present == mesh.OverTCP, l.trunk.Clock == time.Minute)
+	}
+	if overTCP == 0 || overTCP > vainWork+time.Second {
+		t.Errorf("after one false sign, TCP carried for %v", overTCP)
+	}
+}
+
 // At rest the lead decides only twice a second, which must not make a gap seem short.
 func TestAGapBetweenShortStepsIsAPause(t *gotest.T) {
 	l := NewLink(mesh.Link{}, new(Budget))
 	l.capacity, l.mode, l.dropping = 4e6, own, time.Second
 	for l.trunk.Clock < time.Minute {
 		if l.trunk.Clock%(10*time.Second) < 3500*ms {
+			l.fullAt = l.trunk.Clock
 			l.trunk.Clock += decideTime
 			l.Compare(l.capacity, false, false)
 		} else {

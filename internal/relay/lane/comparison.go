@@ -164,7 +164,8 @@ func (c *comparison) noteQueue(now time.Time, s State, elapsed time.Duration) {
 	if c.capacity < Slow {
 		onset = slowOnset
 	}
-	if c.queuedFor += min(elapsed, queueLife+c.queue); c.queuedFor >= onset {
+	c.queuedFor += min(elapsed, queueLife+c.queue)
+	if c.queuedFor >= onset {
 		c.queuedUntil = now.Add(watchTime)
 	}
 }
@@ -212,7 +213,10 @@ func (c *comparison) judgeFailure(now time.Time) {
 	c.failedAt = time.Time{}
 	if !own {
 		c.failures = max(c.failures-1, 0)
-	} else if c.failures++; c.failures >= ownFailures {
+		return
+	}
+	c.failures++
+	if c.failures >= ownFailures {
 		c.block = min(max(2*c.block, firstBlock), mostBlock)
 		c.blockedUntil, c.blockedAt, c.carried, c.full = now.Add(c.block), now, 0, false
 	}

@@ -54,7 +54,8 @@ func (f *Fallback) Run(ctx context.Context) {
 			stop()
 			stop = nil
 		}
-		if carried = carries; stop == nil && (carries || watches) {
+		carried = carries
+		if stop == nil && (carries || watches) {
 			stop = drive.Go(ctx, f.second.Run)
 		}
 		select {

@@ -61,7 +61,8 @@ func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 	case bypassed: // so no tenant's TCP is in that queue either
 		w.begin(l.capacity, bypassGain)
 	case l.queueless() && !l.pulsing() && now-l.fullAt < longWork/4: // beside tenants, the operator's share is the limit
-		if w.policed += elapsed; w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
+		w.policed += elapsed
+		if w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
 			w.begin(l.capacity, policerGain)
 		}
 	}

@@ -110,7 +110,8 @@ func (ps *ports) deal(bytes int) (next int) {
 	for i := range ps.count {
 		p := &ps.all[i]
 		whole += p.part
-		if p.due += p.part * float64(bytes); p.due > ps.all[next].due {
+		p.due += p.part * float64(bytes)
+		if p.due > ps.all[next].due {
 			next = i
 		}
 	}

@@ -64,6 +64,15 @@ It already repeated only its sum. Its check of a site that jumps counted the ste
 - **A loop that is left.** `with diloco:` would have broken every script, and a save inside that block after a `break` would still be wrong. So the question is asked when the model is saved:
   is the frame that took the last iteration still within its `for` statement? That needs no code at the `break`, and sees through a `zip` that is kept.
 
+## Fixed jobs
+
+An outage only delays a step, so a retry bought what a longer timeout does. For that the client kept copies of every model's attributes, sampled weights to judge rollbacks, rebuilt DDP's reducer, and held messages of tries that were given up.
+Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and torchft keep `AbortedError`, since there the caller repeats only calls.
+
+- **The reprieve.** A loop that retried outlasted the timeout and the reprieve, and had to name its iterations. So a named iteration's steps get both, and others time out as before. To give every step both would make a timeout of 5 s take 65.
+- **What only refuses stays:** the guard of weights, the comparison of passes, and the marks that show a `zero_grad()` which FSDP2's held gradients miss.
+- **An abort still puts lone calls' tensors back,** so that a script which catches the error may save them. Dropping that would save a copy of each, and was not tried.
+
 ## Which test replaces which
 
 | Was | Is |
@@ -74,3 +83,8 @@ It already repeated only its sum. Its check of a site that jumps counted the ste
 | A count in an unsaved buffer reaches a site that returns | It must be persistent: `test_a_site_that_lacks_what_the_members_have_written_to_one_stops` |
 | `an_attempt_must_be_entered` | `an_iteration_has_one_sum` |
 | | `test_elastic_drawn_faults.py`: kills, cuts and aborts of scripts with side effects, against one process |
+| Drawn loops and models that retried (`failing_loop_ranks.py`, `test_drawn_models.py`, `native_ranks.py`) | The same loops with votes in doubt, against one process or Gloo. A drawn abort must then end every rank, with its weights unchanged |
+| Drawn programs with aborts and signals | The same, on a group whose `Sync` raises `AbortedError` as a script's own does |
+| `test_interrupted_loops.py`, `test_lagging.py`, `test_retry_loops.py`, and the signals of `place_ranks.py`, `setback_ranks.py` and the sharded cases: right, or refused | Always refused: the `signals` and `failures` of `test_positions.py` |
+| `test_model_state.py`, `test_restart.py`, `test_held_objects.py`, `test_rollbacks.py`, `test_reloads.py`, `test_stray_gradients.py`, `test_refused_retries.py`, `test_stop_flags.py` | Gone with what they tested. Their cases of drift, of interrupted callbacks and of a flag under `Elastic` have moved |
+| The examples' rehearsed aborts, and the audit's on the backend | Gone. The audit's `Sync` job still aborts on purpose |

@@ -1,5 +1,7 @@
 # Some retries that were offered are refused
 
+**Closed.** [A fixed job no longer tries a step again](../run-once.md#fixed-jobs). The rest of this file is of the design before that.
+
 **Showed.** After a signal inside a pass of a model that is sharded within its site, `settle()` raised. So did an abort on a group smaller than the world that carries
 gradients, or under a pipeline's schedule. Each used to be retried, and could then give [wrong outputs](failure-in-mid-pass.md) or [wrong weights](subgroup-abort-splits-the-world.md).
 
@@ -11,12 +13,12 @@ A rank that waited in `recv` took no step, so it heard of no abort until the tim
 A receive from any source asks the group's ranks in turn. It used to time out, or to take the message of its sender's next try.
 Asking its own agent for the last abort would not do: that does not say whether the sender has gone back or gone on, with its message still under way.
 
-**Open.** Ranks that have finished the iteration cannot go back, so a failure or a signal after their last step loses the job. A vote at each iteration's end would narrow that, at two wide-area delays; a script can have it with a `barrier()`.
+Ranks that have finished the iteration cannot go back, so a failure or a signal after their last step loses the job. A vote at each iteration's end would narrow that, at two wide-area delays; a script can have it with a `barrier()`.
 A rank that is one collective ahead waits for its neighbour inside Gloo or NCCL, where no handler runs, so the site's groups would have to be made anew. A mesh's groups, and a pipeline's layers, would
 have to commit as one, or Braid would have to run an aborted step again by itself. Neither has been tried.
 
 **Cost.** Such a run ends with an error that says why, within 10 s and twice the longest try. A rank that waits in a `recv` inside a backward pass or a callback, hears of no abort, so there it ends only at the timeout.
 
-**Test.** `test_refused_retries.py`, of which one is expected to fail; `a_signal_among_shards_is_final`, `pipelines_are_guarded`.
+**Test.** `an_iteration_is_not_begun_again` and `nothing_follows_a_failure` in `position_ranks.py`.
 
 **Found by** its author, as the cost of two fixes.

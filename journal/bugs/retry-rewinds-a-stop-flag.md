@@ -1,5 +1,7 @@
 # A retry takes back a stop flag in the model's configuration
 
+**Closed.** [A fixed job no longer tries a step again](../run-once.md#fixed-jobs). The rest of this file is of the design before that.
+
 **Found by** an independent check, as a lead, and then shown with a signal and an abort, under `iteration()` and `Elastic`.
 
 **Showed.** A handler set `config.stop` amid a try that failed. The model held that configuration, so the next try found the flag clear, and the script would have trained on. 0.2.0 left it set.
@@ -16,4 +18,4 @@
 
 A flag that the model does not hold is safe, and the manual says so.
 
-**Test.** `test_stop_flags.py`. Its cases in which the model holds the configuration are expected to fail.
+**Test.** `an_iteration_is_not_begun_again` and `nothing_follows_a_failure` in `position_ranks.py`. For `Elastic`, the form `flag` of `test_aborts_change_no_bit_of_a_run`.

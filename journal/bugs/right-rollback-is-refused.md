@@ -1,5 +1,7 @@
 # A right rollback is refused by chance
 
+**Closed.** [A fixed job no longer tries a step again](../run-once.md#fixed-jobs). The rest of this file is of the design before that.
+
 **Found by** drawn rollbacks, as [the rule against a repeated update](going-back-repeats-a-message.md) was tried.
 
 **Showed.** 5 of 57,600 lost the job with `JobLostError`. Each had a rounded checkpoint, or had unfrozen a layer meanwhile.
@@ -8,4 +10,4 @@
 
 **Still open.** To ask for more would pass a script that loads nothing and writes to nearly all of the sample, which gives a wrong model.
 
-**Test.** One case of `test_a_load_passes_though_one_element_is_rounded_to_its_later_value` is expected to fail. Its values are chosen: seeds 40 to 1,299 of `is_refused()` gave no such draw.
+**Test.** `an_iteration_is_not_begun_again` and `nothing_follows_a_failure` in `position_ranks.py`.

@@ -2,22 +2,20 @@
 
 A stream begins with the names of both mailboxes, and carries nothing more until the receiver has said that it reads it. When the agent
 at either end is being restarted, the sender ends the stream between two messages, waits until the receiver has read that end, and dials again.
-So no message is in an agent that stops. A stream that has a notice in place of the second name only asks whether that has been posted.
+So no message is in an agent that stops.
 """
 
 from __future__ import annotations
 
-import hashlib
 import math
 import socket
 import struct
 import threading
 import time
 import uuid
-from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Callable, Sequence
+from typing import Callable
 
 import numpy as np
 
@@ -28,15 +26,12 @@ from .errors import AgentError, BraidError
 
 _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
 # In place of that number: the sender has begun its stream, whose own number is the tag, and so many bytes
-# of its address follow as the group says; or it has ended it, and will dial again;
-# or so many bytes follow as the group says, which name the tries that it gave up before the next message.
-_BEGIN, _END, _GIVEN_UP = -1, -2, -3
+# of its address follow as the group says; or it has ended it, and will dial again.
+_BEGIN, _END = -1, -2
 _PROBE_EVERY = 2.0  # seconds
 _UNANSWERED = 5.0  # seconds for which a dial has waited, before it is put down to a rank that is known to have gone
 _NAME = 32  # bytes
-_READING, _UNKNOWN, _MOVING, _POSTED = b"r", b"u", b"m", b"p"  # all that a receiver says
-_NOTICE = b"?"  # with which no name begins
-_MOST_NOTICES = 128
+_READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
 
 
 @dataclass(eq=False)
@@ -48,9 +43,6 @@ class Delivery:
     tag: int
     address: str  # of the peer's mailbox, if that is known
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
-    in_try: str = ""  # a receive takes no message whose sender had given up this try, until release()
-    held: bool = False  # such a message has come, and is kept for it
-    held_from: int = 0  # which rank
     done: bool = False
     error: Exception | None = None
 
@@ -61,7 +53,6 @@ class _Message:
     sender: int
     tag: int
     data: Bytes
-    given_up: Sequence[str]
 
 
 @dataclass(eq=False)
@@ -101,7 +92,6 @@ class Mailbox:
         self._sends: set[Delivery] = set()  # that are not done
         self._origins: dict[bytes, _Origin] = {}
         self._dials: dict[object, tuple[str, float]] = {}  # that are under way: to which address, and since when
-        self._notices: deque[bytes] = deque(maxlen=_MOST_NOTICES)
         self._closed = False
         self._lock = threading.Lock()  # for the next eight, and to give a route its stream
         self.abandoned: set[tuple[int, str, int]] = set()  # the groups, addresses and tags of sends that have timed out
@@ -118,20 +108,20 @@ class Mailbox:
         self._settle_at(self._connection)
 
     @uninterrupted
-    def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes, given_up: Sequence[str] = ()) -> Delivery:
+    def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
         """Start to send. It is done, and the bytes are free again, once the agent has them."""
         with self._lock:
             if address not in self._routes:
                 self._routes[address] = _Route(address, Worker("braid-send"))
         delivery, route = Delivery(group, peer, tag, address), self._routes[address]
         self._sends.add(delivery)
-        route.writer.submit(self._write, delivery, sender, route, data, "\n".join(given_up).encode())
+        route.writer.submit(self._write, delivery, sender, route, data)
         return delivery
 
     @uninterrupted
-    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "", in_try: str = "") -> Delivery:
+    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "") -> Delivery:
         """With the peer's ``address``, it fails even if that peer goes before its first message."""
-        delivery = Delivery(group, peer, tag, address, take, in_try)
+        delivery = Delivery(group, peer, tag, address, take)
         with self._lock:
             self._awaited.append(delivery)
             self._match()
@@ -158,43 +148,12 @@ class Mailbox:
         if delivery.error is not None:
             raise delivery.error
 
-    def withdraw(self, delivery: Delivery, error: Exception) -> bool:
-        """Have a receive fail, unless it has ended. Returns whether it did."""
-        with self._lock:
-            if delivery in self._awaited:
-                self._awaited.remove(delivery)
-                self._finish(delivery, error)
-                return True
-        return False
-
     def withdraw_all(self, group: int) -> None:
         """Once it returns, none of the receives that the group has started will write."""
         with self._lock:
-            awaited = [delivery for delivery in self._awaited if delivery.group == group]
-        for delivery in awaited:
-            self.withdraw(delivery, BraidError("the group was closed before this message came"))
-
-    def awaited(self, group: int, peer: int | None, tag: int) -> list[Delivery]:
-        with self._lock:
-            return [d for d in self._awaited if (d.group, d.peer, d.tag) == (group, peer, tag)]
-
-    @uninterrupted
-    def release(self, delivery: Delivery) -> None:
-        """Let a receive take the message of any try."""
-        with self._lock:
-            delivery.in_try = ""
-            self._match()
-
-    def post(self, notice: str) -> None:
-        """For any mailbox that asks."""
-        self._notices.append(_in_place_of_a_name(notice))
-
-    def is_posted(self, notice: str, address: str) -> bool:
-        """Ask another mailbox. It waits for as long as that cannot be reached."""
-        with suppress(OSError, BraidError), self._call(self._connection, address) as stream:
-            stream.sendall(address[:_NAME].encode() + _in_place_of_a_name(notice), socket.MSG_NOSIGNAL)
-            return stream.recv(1) == _POSTED
-        return False
+            for delivery in [delivery for delivery in self._awaited if delivery.group == group]:
+                self._awaited.remove(delivery)
+                self._finish(delivery, BraidError("the group was closed before this message came"))
 
     def close(self, timeout: float) -> None:
         """Wait that long to hand the agent all that is being sent, or for its receivers to have it if that agent is stopping."""
@@ -225,9 +184,8 @@ class Mailbox:
 
     # Sending.
 
-    def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes, given_up: bytes) -> None:
-        preface = _HEAD.pack(len(given_up), 0, 0, _GIVEN_UP) + given_up if given_up else b""
-        self._put(route, preface + _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
+    def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes) -> None:
+        self._put(route, _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
         self._sends.discard(delivery)
         self._finish(delivery, route.broken and BraidError(f"cannot send to rank {delivery.peer}: {route.broken}"))
 
@@ -367,8 +325,6 @@ class Mailbox:
             names = _read_exactly(stream, 2 * _NAME).tobytes()
             if names[:_NAME] != self._name.encode():
                 return stream.sendall(_UNKNOWN, socket.MSG_NOSIGNAL)
-            if names[_NAME:].startswith(_NOTICE):
-                return stream.sendall(_POSTED * (names[_NAME:] in list(self._notices)), socket.MSG_NOSIGNAL)
             with self._lock:
                 if self._moving or connection is not self._connection:
                     return  # the agent breaks the stream when this mailbox leaves it
@@ -420,18 +376,14 @@ class Mailbox:
         return False
 
     def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
-        given_up: list[str] = []
         with suppress(OSError, EOFError):
             while origin.ended == number and not origin.gone:
                 group, sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
                 if size == _END:
                     origin.ended += 1
                     return
-                if size == _GIVEN_UP:
-                    given_up = _read_exactly(stream, group).tobytes().decode().split("\n")
-                    continue
                 origin.senders.add((group, sender))
-                message, given_up = _Message(group, sender, tag, _read_exactly(stream, size), given_up), []
+                message = _Message(group, sender, tag, _read_exactly(stream, size))
                 with self._lock:
                     self._arrived.append(message)
                     self._match()
@@ -445,15 +397,10 @@ class Mailbox:
 
     def _match(self) -> None:
         """End every receive that can be ended. It needs the lock."""
-        kept: set[_Message] = set()
         for delivery in list(self._awaited):
-            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag) and m not in kept)
+            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag))
             message = next((m for m in tagged if delivery.peer in (None, m.sender)), None)
-            if message is not None and delivery.in_try in message.given_up:
-                kept.add(message)
-                delivery.held_from, delivery.held = message.sender, True
-                self.changes.announce()
-            elif message is not None:
+            if message is not None:
                 self._arrived.remove(message)
                 self._awaited.remove(delivery)
                 self._hand_over(message, delivery)
@@ -469,10 +416,6 @@ class Mailbox:
             self._finish(delivery, error)
         else:
             self._finish(delivery)
-
-
-def _in_place_of_a_name(notice: str) -> bytes:
-    return (_NOTICE + hashlib.sha256(notice.encode()).digest())[:_NAME]
 
 
 def _open(connection: Connection, kind: str, **fields: object) -> socket.socket:

@@ -69,15 +69,12 @@ def main():
         reference = train_on_gloo(world, args.steps)
 
         print(f"now on Braid, across {', '.join(lab.sites)}\nstep   braid loss    gloo loss")
-        command = [*TRAIN, f"--steps={args.steps}", f"--abort-at={args.steps // 2}"]
+        command = [*TRAIN, f"--steps={args.steps}"]
         ranks = lab.start_sites(command, dict.fromkeys(lab.sites, [0] * args.ranks), stdout=subprocess.PIPE)
-        worst, retries = 0.0, 0
+        worst = 0.0
         for step, line in zip(range(args.steps), ranks[0].stdout):
             record, notes = json.loads(line), []
             worst = max(worst, abs(record["loss"] - reference[step]))
-            if record["attempts"] > 1:
-                retries += 1
-                notes.append(f"took {record['attempts']} attempts")
             if step % 4 == 2:
                 victim = f"relay/{lab.sites[step // 4 % len(lab.sites)]}/{step // 8 % 2}"
                 lab.fault("kill", victim, "--for", "4s")
@@ -86,7 +83,7 @@ def main():
         endings = [records_of(rank)[-1] for rank in ranks]
 
     weights = {ending["weights"] for ending in endings}
-    print(f"test accuracy {endings[0]['accuracy']:.1%}; loss within {worst:.1e} of Gloo's; retried steps: {retries}")
+    print(f"test accuracy {endings[0]['accuracy']:.1%}; loss within {worst:.1e} of Gloo's")
     if len(weights) > 1 or not worst <= LOSS_TOLERANCE:
         raise SystemExit(f"FAILED: {len(weights)} different sets of weights, and the loss may stray {LOSS_TOLERANCE}")
     print(f"all {world} ranks hold the same weights: {weights.pop()[:16]}")

@@ -22,7 +22,6 @@ PARTS = {
     "backward": ("backward, while gradients travel", "#72b7b2"),
     "waiting": ("waiting for the sums and the commit", "#f2b84b"),
     "optimizer": ("optimizer", "#54a24b"),
-    "aborted": ("an attempt that aborted", "#e45756"),
 }
 
 
@@ -71,14 +70,14 @@ def main():
         reference = train_alone(args.iterations, len(lab.sites) * args.ranks)
 
         print(f"now with HSDP across {', '.join(lab.sites)}\niteration   HSDP's loss   one process's   seconds")
-        options = [f"--iterations={args.iterations}", f"--shards={args.ranks}", f"--abort-at={args.iterations // 2}"]
+        options = [f"--iterations={args.iterations}", f"--shards={args.ranks}"]
         command = [sys.executable, Path(__file__).with_name("train_hsdp.py"), *options]
         ranks = lab.start_sites(command, dict.fromkeys(lab.sites, [0] * args.ranks), gpu=args.gpu, stdout=subprocess.PIPE)
         records, kills = [], []
         for i, line in zip(range(args.iterations), ranks[0].stdout):
             records.append(json.loads(line))
             seconds = records[i]["seconds"]
-            notes = ["aborted and retried"] if seconds["aborted"] else []
+            notes = []
             if i % 4 == 2 and i + 1 < args.iterations:
                 victim = f"relay/{lab.sites[i // 4 % len(lab.sites)]}/{i // 8 % 2}"
                 lab.fault("kill", victim, "--for", "4s")

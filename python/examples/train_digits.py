@@ -1,14 +1,12 @@
 """An ordinary DDP script: one rank's part in learning to read handwritten digits.
 
 It takes RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT from the environment, as
-torchrun sets them. digits_in_lab.py starts it across a lab's sites. It retries
-only to show an abort, which it causes itself: a real script needs no such loop.
+torchrun sets them. digits_in_lab.py starts it across a lab's sites.
 """
 
 import argparse
 import hashlib
 import json
-import sys
 
 import torch
 import torch.distributed as dist
@@ -16,8 +14,7 @@ from sklearn.datasets import load_digits
 from torch.nn.functional import cross_entropy
 from torch.nn.parallel import DistributedDataParallel
 
-import braid
-import braid.torch  # registers the backend
+import braid.torch  # noqa: F401 (it registers the backend)
 
 BATCH = 32  # for each rank
 TRAINING_IMAGES = 1500  # the other 297 are the test
@@ -32,33 +29,10 @@ def mean_loss_and_gradients(model, images, labels):
     return total.item() / dist.get_world_size()
 
 
-def committed_gradients(model, step, images, labels, spoil):
-    """The same, repeated until it commits. Returns the loss and the number of attempts."""
-    for attempt in range(1, 100):
-        try:
-            braid.torch.iteration(step)
-            model.zero_grad()
-            loss = cross_entropy(model(images), labels)
-            braid.torch.begin()  # the buckets and the loss share one step
-            loss.backward()
-            total = loss.detach().clone()
-            dist.all_reduce(total)
-            if spoil and attempt == 1:
-                braid.torch.abort("a rehearsal")
-                continue
-            braid.torch.commit()
-        except braid.AbortedError as error:
-            print(f"rank {dist.get_rank()}: trying again, because of {error.site}", file=sys.stderr)
-            continue
-        return total.item() / dist.get_world_size(), attempt
-    raise SystemExit("the step keeps aborting")
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--backend", default="braid")
     parser.add_argument("--steps", type=int, default=40)
-    parser.add_argument("--abort-at", type=int, help="have the last rank abort this step once, to show a retry")
     args = parser.parse_args()
 
     dist.init_process_group(args.backend)
@@ -73,13 +47,9 @@ def main():
 
     for step in range(args.steps):
         batch = torch.randint(TRAINING_IMAGES, (world, BATCH), generator=batches)[rank]
-        if args.backend == "braid":
-            spoil = step == args.abort_at and rank == world - 1
-            loss, attempts = committed_gradients(model, step, images[batch], labels[batch], spoil)
-        else:
-            loss, attempts = mean_loss_and_gradients(model, images[batch], labels[batch]), 1
+        loss = mean_loss_and_gradients(model, images[batch], labels[batch])
         optimizer.step()
-        print(json.dumps({"step": step, "loss": loss, "attempts": attempts}), flush=True)
+        print(json.dumps({"step": step, "loss": loss}), flush=True)
 
     weights = hashlib.sha256(b"".join(p.detach().numpy().tobytes() for p in network.parameters()))
     right = network(images[TRAINING_IMAGES:]).argmax(1) == labels[TRAINING_IMAGES:]

@@ -2,7 +2,6 @@
 
 It takes RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT from the environment, as torchrun sets them.
 hsdp_in_lab.py starts it across a lab's sites. The lines marked "Braid" are all that differ from Gloo or NCCL.
-It retries only to show an abort, which it causes itself: a real script, like the README's, needs no such loop.
 """
 
 import argparse
@@ -23,7 +22,7 @@ class Stopwatch:
     """Where an iteration's time goes."""
 
     def __init__(self, sync):
-        self.seconds = dict.fromkeys(["forward", "backward", "waiting", "optimizer", "aborted"], 0.0)
+        self.seconds = dict.fromkeys(["forward", "backward", "waiting", "optimizer"], 0.0)
         self._sync, self._last, self._waited = sync, time.monotonic(), sync.waited
 
     def lap(self, name):
@@ -32,37 +31,23 @@ class Stopwatch:
         self.seconds["waiting"] += waited
         self._last, self._waited = now, self._sync.waited
 
-    def write_off(self):
-        """All the time so far went on attempts that aborted."""
-        self.lap("aborted")
-        self.seconds = dict.fromkeys(self.seconds, 0.0) | {"aborted": sum(self.seconds.values())}
 
-
-def committed_loss(model, iteration, rows, stopwatch, rehearse_abort):
-    """Compute the gradients and the mean loss in one step, and repeat it until it commits."""
-    while True:
-        try:
-            braid.torch.iteration(iteration)  # Braid: only a try that has a name can be repeated
-            model.zero_grad()
-            loss = model(rows)
-            stopwatch.lap("forward")
-            braid.torch.begin()  # Braid: without it, backward() and the all-reduce are a step each
-            loss.backward()
-            dist.all_reduce(loss.detach(), dist.ReduceOp.AVG)
-            if rehearse_abort:
-                rehearse_abort = False
-                braid.torch.abort("a rehearsal")
-            braid.torch.commit()  # Braid
-            return loss.item()
-        except braid.AbortedError:  # Braid: at every rank, and nothing has been applied
-            stopwatch.write_off()
+def committed_loss(model, rows, stopwatch):
+    """Compute the gradients and the mean loss in one step."""
+    model.zero_grad()
+    loss = model(rows)
+    stopwatch.lap("forward")
+    braid.torch.begin()  # Braid: without it, backward() and the all-reduce are a step each
+    loss.backward()
+    dist.all_reduce(loss.detach(), dist.ReduceOp.AVG)
+    braid.torch.commit()  # Braid
+    return loss.item()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--iterations", type=int, default=40)
     parser.add_argument("--shards", type=int, default=2, help="ranks at each site")
-    parser.add_argument("--abort-at", type=int, help="have the last rank abort this iteration once, to show a retry")
     args = parser.parse_args()
     device = "cuda" if torch.cuda.is_available() else "cpu"
     if device == "cuda":
@@ -81,7 +66,7 @@ def main():
     for iteration in range(args.iterations):
         stopwatch = Stopwatch(sync)
         rows = batches(iteration, world)[rank].to(device)
-        loss = committed_loss(model, iteration, rows, stopwatch, iteration == args.abort_at and rank == world - 1)
+        loss = committed_loss(model, rows, stopwatch)
         stopwatch.lap("backward")
         optimizer.step()
         stopwatch.lap("optimizer")

@@ -6,7 +6,7 @@
 Launch that at every site, and the sites' ranks are one world. DDP needs nothing more; for FSDP2, call
 hsdp(model). To go on when a site is lost, use Elastic, and to sync seldom, DiLoCo.
 
-The rest is for those who choose what a step is, or go on after one has failed: see docs/python-reference.md.
+The rest is for those who choose what a step is: see docs/python-reference.md.
 """
 
 from ._hsdp import hsdp

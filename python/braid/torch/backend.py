@@ -32,23 +32,19 @@ from ._data._options import Options, overloaded
 from ._data._site import Site, native_group, threads_group
 from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
-from ._models import _ddp, _start, _unwrapped
-from ._models._recovery import ShardedAcrossSites
+from ._models import _ddp, _start
+from ._models._sharded import ShardedAcrossSites
 from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
-from ._steps._position import Iteration
-from ._steps._tries import Script
-from ._steps._work import CoalescedWork, MessageWork, ReceiveInTry, Work, in_seconds
+from ._steps._position import Iteration, Script
+from ._steps._work import CoalescedWork, MessageWork, Work, in_seconds
 from ._steps.sync import Sync, end_forward_steps
 from ._store import GroupStore, serve
 
 Tensor = torch.Tensor
 
 _LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
-_UNADAPTED = (
-    "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
-    "of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
-)
+_UNADAPTED = "FSDP2 waits for each layer's all-reduce between the sites, and cannot overlap them with compute: call braid.torch.hsdp(model)"
 
 _scripts: weakref.WeakKeyDictionary[dist.ProcessGroup, Script] = weakref.WeakKeyDictionary()  # by world
 
@@ -90,16 +86,9 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
         self._script = _scripts.setdefault(dist.group.WORLD or self, Script())
-        if owns_mailbox:
-            self._script.on_retry = self._mailbox.post
-        self._is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
-        self.sync.is_subgroup = isinstance(dist.group.WORLD, BraidProcessGroup)
-        self._unwrapped = _unwrapped.Unwrapped()
-        if not self.sync.is_subgroup:
-            self.sync.recoverers.add(self._unwrapped)
-        self._unadapted = Unadapted(self.sync)
+        self._unadapted, self._has_warned = Unadapted(self.sync), False
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places, self.sync.job.elastic)
         self.set_timeout(timeout)
@@ -129,8 +118,12 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
             unless_it_connects.enter_context(job)
             sync = Sync(job, Site(job, new_group, store), self._script)
             unless_it_connects.pop_all()
-        sync.is_partial, sync.has_model = self._is_partial, False
+        sync.has_model = False
+        self._choose_failures(sync)
         return sync
+
+    def _choose_failures(self, sync: Sync) -> None:
+        sync.lose_job_at_first_failure()
 
     def reserve_for_this_thread(self) -> None:
         """Give other threads' calls steps of their own from now on.
@@ -208,8 +201,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
     @overloaded("op")
     def allreduce(self, tensors: Any, opts: Options) -> Work:
         unit = None if opts.is_async else _compat.fsdp.calling_fsdp()
-        if unit and not self.sync.no_retry:
-            self.sync.no_retry, self.sync.has_model = _UNADAPTED, True
+        if unit and not self._has_warned:
+            self._has_warned = self.sync.has_model = True
             warnings.warn(_UNADAPTED, stacklevel=3)
         tensor = _only(tensors)
         parts = [self._calls.all_reduce(views, opts.reduction) for views in _collectives.parts(tensor, self.sync.site.sending.shards)]
@@ -255,7 +248,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         return self._start(opts, self._calls.all_gather_single(output, tensor))
 
     def _follow_fsdp(self, unit: Any) -> None:
-        """FSDP2 needs no adapter to shard across the sites, but would not survive a failure without one."""
+        """FSDP2 needs no adapter to shard across the sites, but its passes are compared all the same."""
         if not _compat.fsdp.is_taken_over(unit) and (root := _compat.fsdp.calling_fsdp_root()):
             self.sync.has_model = True
             ShardedAcrossSites(root, self.sync)
@@ -334,14 +327,13 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if (self._number, self.layout.cards[peer].address, tag) in self._mailbox.abandoned:
             raise BraidError(f"an earlier send to rank {peer} with tag {tag} has timed out, and may yet arrive in this one's place: use another tag")
         data = raw(flatten([tensor]).to("cpu", copy=True)).numpy()  # a timeout or a signal may end the call before it is sent
-        delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data, self.sync.position.given_up)
+        delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return self._work_of(delivery, tensor)
 
     @_compat.tensors.on_plain_tensors
     def recv(self, tensors: Any, srcRank: int | None, tag: int = 0) -> MessageWork:  # noqa: N803
         tensor, peer = _only(tensors), srcRank
         check_tensors([], [tensor])
-        self._withdraw_earlier_tries(peer, tag)
         self._note_message("recv", peer, tag)
         ready = Ready.now([tensor])
 
@@ -353,35 +345,19 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
         address = "" if peer is None else self.layout.cards[peer].address
-        in_try = self.sync.position.this_try if self.sync.position.is_named else ""
-        return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address, in_try), tensor)
-
-    def _withdraw_earlier_tries(self, peer: int | None, tag: int) -> None:
-        """A receive that has taken nothing gives way to its retry."""
-        position = self.sync.position
-        for earlier in self._mailbox.awaited(self._number, peer, tag) if position.given_up else []:
-            if earlier.in_try in position.given_up and self._mailbox.withdraw(earlier, BraidError("a later try has repeated this receive")):
-                position.take_back((self._number, "recv", peer, tag))
+        return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address), tensor)
 
     def _work_of(self, delivery: Delivery, tensor: Tensor) -> MessageWork:
         def who_has_gone() -> str:
             return self.layout.missed([delivery.peer], self.sync.job)
 
-        position = self.sync.position
-        kind = ReceiveInTry if delivery.in_try else MessageWork
-        work = kind(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
-        if isinstance(work, ReceiveInTry):
-            peer = delivery.peer if delivery.address else None  # one from anyone may have found its sender by now
-            senders = [*range(self.rank() + 1, self.size()), *range(self.rank())] if peer is None else [peer]
-            work.belong_to(position, (self._number, "recv", peer, delivery.tag), senders, self.layout.cards)
+        work = MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
         if caller() in self._coalescing:
             self._coalescing[caller()].works.append(work)
         return work
 
     def _note_message(self, *kind: object) -> None:
         self.sync.check_call()
-        if self.sync.position.repeats_message((self._number, *kind)):
-            raise self.sync.give_up("an earlier try of this iteration has sent or received such a message, which nothing takes back")
         Callbacks.of(caller()).note_message((self._number, *kind))
 
     def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
@@ -491,25 +467,23 @@ def commit(group: Any = None, async_op: bool = False) -> Work | None:
 
 
 def abort(reason: str, group: Any = None) -> None:
-    """In place of commit(): abort the step at every rank."""
+    """In place of commit(): abort the step at every rank, which loses the job."""
     _sync(group).abort(reason)
 
 
 def iteration(n: Iteration) -> None:
-    """Say which iteration this rank begins. Call it at every rank, at the start of every try, before zero_grad().
+    """Say which iteration this rank begins, at every rank. Ranks that are at different points then commit nothing, and lose the job.
 
-    No other call may follow a failure.
-    ``n`` is an integer, a string or a tuple of them. Ranks that are at different points commit nothing, and lose the job.
-    The same ``n`` again ends the last try, in all this thread's groups: other ranks get AbortedError, and must begin again too.
+    ``n`` is an integer, a string or a tuple of them, and must not be the last again.
     """
     world = dist.group.WORLD
     if world is None:
         raise BraidError("iteration() needs a world: call init_process_group() first; with a Sync, call its own method")
-    _scripts.setdefault(world, Script()).begin_try(n)
+    _scripts.setdefault(world, Script()).begin_iteration(n)
 
 
 def settle(group: Any = None) -> int:
-    """After any exception, end all that is under way. Returns how many steps have committed. See Sync.settle."""
+    """After any exception, end all that is under way, which loses the job if a step is open. Returns how many steps have committed. See Sync.settle."""
     return _sync(group).settle()
 
 
@@ -519,7 +493,6 @@ _compat.trainers.let_name_the_backend()
 _compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()
 _alone.watch_new_optimizers()
-_unwrapped.follow_new_optimizers()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
     _start.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

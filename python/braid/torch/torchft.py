@@ -19,7 +19,7 @@ from ..job import locate
 from ._alone import expect_other_sites
 from ._compat.autograd import after_backward, in_backward
 from ._layout import Layout, log
-from ._steps._tries import Script
+from ._steps._position import Script
 from ._steps.sync import Sync
 from .backend import BraidProcessGroup, _setup_time
 
@@ -49,8 +49,11 @@ class _Quorum(BraidProcessGroup):
 
     def _join(self, purpose: str) -> Sync:
         if not purpose:  # its first job
-            self._script, self._is_partial = Script(), False
+            self._script = Script()
         return super()._join(purpose)
+
+    def _choose_failures(self, sync: Sync) -> None:
+        sync.stop_at_first_failure()
 
 
 class ProcessGroupBraid(ProcessGroupWrapper):
@@ -97,7 +100,6 @@ class ProcessGroupBraid(ProcessGroupWrapper):
         group = _Quorum.meet(store, rank, world_size, self._timeout, limit)
         self._next_limit = 0.0
         group.sync.follows_backward = False  # torchft reports a failure itself, and backward() must not raise
-        group.sync.stop_at_first_failure()
         return group
 
     def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)

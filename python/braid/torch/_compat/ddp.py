@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import nullcontext
 from typing import Any
 
-import torch
 import torch.distributed as dist
 from torch.distributed.algorithms.join import Join
 from torch.nn.parallel import DistributedDataParallel
@@ -16,10 +15,6 @@ from torch.nn.parallel import DistributedDataParallel
 
 def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
     return [hook for hook, _ in ddp._comm_hooks]
-
-
-def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
-    return [state for _, state in ddp._comm_hooks]
 
 
 def before_builtin_hooks(check: Callable[[DistributedDataParallel, Any], None]) -> None:
@@ -34,47 +29,8 @@ def before_builtin_hooks(check: Callable[[DistributedDataParallel, Any], None]) 
     DistributedDataParallel._register_builtin_comm_hook = registering
 
 
-def full_precision(parameter: torch.Tensor) -> torch.Tensor:
-    """Its own values, for which DDP's mixed precision puts others in it during a pass."""
-    return getattr(parameter, "_fp_param", parameter)
-
-
-def reorders_buckets(ddp: DistributedDataParallel) -> bool:
-    return ddp.static_graph or not ddp.find_unused_parameters
-
-
-def forget_forward_passes(ddp: DistributedDataParallel) -> None:
-    """Have the reducer expect no gradients, and forget which parameters were used. It will also reorder its buckets again."""
-    ddp.reducer._reset_state()
-    ddp._has_rebuilt_buckets = False
-
-
-def forget_static_graph(ddp: DistributedDataParallel) -> None:
-    """Make the reducer anew, as unpickling does. Only its first pass finds which parameters no rank uses."""
-    ddp.reducer._remove_autograd_hooks()
-    parameters, are_sparse = ddp._build_params_for_reducer()
-    ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
-    ddp.reducer._set_static_graph()
-    ddp.logger._set_static_graph()
-    if ddp.mixed_precision is not None:
-        ddp.reducer._set_mixed_precision_param_dtype(ddp.mixed_precision.param_dtype)
-    if getattr(ddp, "_require_manual_backward_finalization", False):
-        ddp.reducer._set_manual_finalization_required(True)
-    for hook, state in ddp._comm_hooks:
-        dist._register_comm_hook(ddp.reducer, state, hook)
-    ddp._static_graph_delay_allreduce_enqueued = False
-
-
-def reorder_buckets(ddp: DistributedDataParallel) -> None:
-    """If that is due, as a forward pass with gradients would first."""
-    with torch.inference_mode(False), torch.enable_grad():
-        ddp._has_rebuilt_buckets |= ddp.reducer._rebuild_buckets()
-
-
-def around_reorderings(reorder: Callable[[Callable[[Any], bool], Any], bool]) -> None:
-    """Have ``reorder`` call what reorders a reducer's buckets, if that is due. It is given that, and the reducer."""
-    rebuild = dist.Reducer._rebuild_buckets
-    dist.Reducer._rebuild_buckets = lambda reducer: reorder(rebuild, reducer)
+def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
+    return (ddp.static_graph or not ddp.find_unused_parameters) and not ddp._has_rebuilt_buckets
 
 
 def is_joining(ddp: DistributedDataParallel) -> bool:

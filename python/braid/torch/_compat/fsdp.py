@@ -9,7 +9,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from .groups import Work, native_groups, wrap
+from .groups import Work, wrap
 from .stack import callers
 from .trainers import WhenImported
 
@@ -58,9 +58,8 @@ def is_taken_over(group: Any) -> bool:
 class Unit:
     """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
 
-    def __init__(self, group: Any, state: Any, model: torch.nn.Module) -> None:
+    def __init__(self, group: Any, state: Any) -> None:
         self._group, self._state = group, state
-        self.model = model  # that it was found in
         self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
         self.modules = state._modules
         self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
@@ -80,7 +79,7 @@ class Unit:
                 own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
                 groups.update({id(group): (group, state) for group in own if group is not None})
                 bare += [] if any(group is not None for group in own) else [module]
-        units = [cls(*pair, model) for pair in groups.values()]
+        units = [cls(*pair) for pair in groups.values()]
         for module in bare:
             inner = set(module.modules())
             for unit in [unit for unit in units if unit.modules[0] in inner][:1] or units[:1]:
@@ -115,19 +114,8 @@ class Unit:
         return self._group._all_reduce_hook is not None
 
     @property
-    def site_groups(self) -> list[dist.ProcessGroup]:
-        """The groups of PyTorch's own on which its passes make collectives: as for its shards, or tensor parallelism."""
-        groups = [self.shards, *(group for parameter in self.parameters for group in parameter.device_mesh.get_all_groups())]
-        return [group for group in native_groups() if any(group is used for used in groups)]
-
-    @property
-    def gathered_parameters(self) -> list[Any]:
-        """The whole ones, while they stand in the modules in place of the sharded."""
-        return [param.unsharded_param for param in self._group.fsdp_params] if self._group.is_unsharded else []
-
-    @property
     def whole_parameters(self) -> list[Any]:
-        """The same, gathered or not, once they have been. They keep their gradients while they have no memory."""
+        """Those that stand in for the sharded in a pass, once they have been gathered. They keep their gradients while they have no memory."""
         return [param._unsharded_param for param in self._group.fsdp_params if getattr(param, "_unsharded_param", None) is not None]
 
     @property
@@ -144,11 +132,6 @@ class Unit:
     def is_in_forward(self) -> bool:
         """Whether its root has begun a forward pass, and not ended it."""
         return self._state._state_ctx.iter_forward_root is not None
-
-    @property
-    def forward_roots(self) -> list[torch.nn.Module]:
-        """The modules with which that pass began."""
-        return list(self._state._state_ctx.iter_forward_root._modules) if self.is_in_forward else []
 
     def rewind(self) -> None:
         """Forget a pass that an exception has cut short, but no gradient.
@@ -172,17 +155,6 @@ class Unit:
         group._to_sharded()
         for param in group.fsdp_params:  # the group may have been amid gathering them
             param.to_sharded()
-
-    def drop_held_gradients(self) -> None:
-        group = self._group
-        for param in group.fsdp_params:
-            if getattr(param, "_unsharded_param", None) is not None:
-                param._unsharded_param.grad = None
-            if "unsharded_accumulated_grad" in vars(param):  # in later releases it is only a view of the other
-                param.unsharded_accumulated_grad = None
-        group._partial_reduce_output = None
-        if hasattr(group, "_partial_reduce_output_layout"):
-            group._partial_reduce_output_layout.clear()
 
     def before_backward(self, callback: Callable[[], None]) -> None:
         """Call it whenever a backward pass reaches the unit, before any of its gradients is computed."""

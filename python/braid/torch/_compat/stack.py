@@ -3,12 +3,10 @@
 from __future__ import annotations
 
 import sys
-import traceback
 from collections.abc import Iterator
 from typing import Any
 
 import torch
-from torch.distributed.algorithms.join import Join
 
 current_frames = sys._current_frames  # Python's own, and documented
 
@@ -39,13 +37,3 @@ def is_ddps_bucket() -> bool:
     while frame is not None and frame.f_globals.get("__name__", "").startswith(_ON_A_BUCKETS_WAY):
         frame = frame.f_back
     return frame is None or frame.f_code.co_name == "_engine_run_backward"  # a GPU's pass has a thread of its own
-
-
-def unresumable_caller() -> str:
-    """The name of the code of PyTorch's that is making this call, if it can neither be resumed nor begun again."""
-    for frame, _ in traceback.walk_stack(None):  # through the script's own too, as in a closure
-        name = frame.f_code.co_name
-        caller = frame.f_locals.get("self") if name in ("step", "__exit__") else None
-        if (name == "step" and isinstance(caller, torch.optim.Optimizer)) or (name == "__exit__" and isinstance(caller, Join)):
-            return f"{type(caller).__name__}.{name}()"
-    return ""

@@ -58,8 +58,7 @@ class Collective:
         signature: What the ranks of a site must agree on.
         prepare: Makes a transfer for each of this rank's shards, or None where a shard has no part to play.
         finish: Makes one value for each output, from the results of those transfers.
-        blank: If not None, an abort fills the outputs with this, and no copy of them is kept for it to put back.
-        spoils: An abort leaves the outputs as they are, since the script must clear them anyway.
+        spoils: An abort leaves the outputs as they are, so no copy of them is kept.
         addends: If it has any, then ``of_sum`` makes the same values as ``finish``, from the whole of their sum.
         keeps: Its outputs hold their result already, and may be read-only.
         timeout: Its call's own, in seconds, in place of the job's.
@@ -71,7 +70,6 @@ class Collective:
     outputs: Sequence[Tensor]
     prepare: Callable[[Channel], Sequence[Transfer | None]]
     finish: Callable[[Channel, Sequence[Tensor]], Sequence[Tensor]]
-    blank: float | None = None
     reduces: bool = False
     keeps: bool = False
     timeout: float | None = None

@@ -1,1 +1,1 @@
-"""What DDP and FSDP2 need: their passes as steps, retries, and the check that all sites hold one model."""
+"""What DDP and FSDP2 need: their passes as steps, and the check that all sites hold one model."""

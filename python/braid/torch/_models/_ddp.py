@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import copy
 import functools
 import weakref
 from contextlib import nullcontext
@@ -14,22 +13,17 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ...errors import BraidError
 from .. import _compat
-from .._steps._tries import Recoverer, Setback
 from .._steps._work import Work
 from .._steps.sync import Sync
 from . import _guard, _start
-from ._buckets import Buckets
 from ._forecast import Forecast
 from ._guard import Named, Watch, digest
 from ._passes import Passes
-from ._restart import Restart
-from ._spoilt import is_clear, spoilt
 from ._written import Written, renormed_in
 
 Tensor = torch.Tensor
 
 _HOOKS_THAT_LET_RANKS_DIFFER = {"post_localSGD_hook", "noop_hook"}
-_HOOKS_STATE = "iter", "rng", "p_memory_dict", "q_memory_dict", "error_dict"
 _AFTER_A_JOIN = (
     "join() leaves ranks that took fewer steps with other states of their optimizers and schedulers: "
     "give all ranks the same after it, or set BRAID_GUARD=0"
@@ -59,7 +53,6 @@ def watch_new_models() -> None:
     _compat.ddp.around_each_forward(_prepare_forward, _finish_forward)
     _compat.ddp.around_buffer_broadcasts(_broadcast_buffers)
     _compat.ddp.before_each_reduction(_expect_gradients)
-    _compat.ddp.around_reorderings(_reorder_buckets)
     _compat.ddp.before_builtin_hooks(_check_builtin_hook)
     _compat.ddp.around_joins(_note_join)
     _compat.ddp.bracket_joined_passes(_sync_of)
@@ -114,8 +107,7 @@ def _note_join(joinables: list[Any], entered: bool) -> None:
 def _enter_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     sync = _sync_of(ddp)
     # DDP acts at once on the broadcast that reorders its buckets, so that must have committed.
-    is_settled = _models[ddp].buckets.is_settled() if ddp in _models else not _compat.ddp.reorders_buckets(ddp)
-    if sync and torch.is_grad_enabled() and not _compat.ddp.is_joining(ddp) and is_settled:
+    if sync and torch.is_grad_enabled() and not _compat.ddp.is_joining(ddp) and not _compat.ddp.may_reorder_buckets(ddp):
         sync.enter_forward(id(ddp))
 
 
@@ -140,8 +132,6 @@ def _finish_forward(ddp: DistributedDataParallel) -> None:
 @_compat.dynamo.untraced_hook
 def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], None]) -> None:
     """A rank that validates alone makes this call there, and the others in their next training pass. So it can share no step with that."""
-    if ddp in _models and _models[ddp].buckets.has_forgotten and _models[ddp].buckets.has_order and not torch.is_grad_enabled():
-        _compat.ddp.reorder_buckets(ddp)  # the others do so first, which the script cannot have known
     if sync := _sync_of(ddp):
         sync.take_apart(broadcast)
     else:
@@ -155,15 +145,7 @@ def _expect_gradients(reducer: Any) -> None:
             model.expect_gradients()
 
 
-@_compat.dynamo.untraced_hook
-def _reorder_buckets(rebuild: Callable[[Any], bool], reducer: Any) -> bool:
-    for ddp, model in list(_models.items()):
-        if ddp.reducer is reducer:
-            return model.buckets.reorder(rebuild, reducer)
-    return rebuild(reducer)
-
-
-class _Model(Recoverer):
+class _Model:
     """What Braid keeps of a DDP model, from its first forward pass on. It must not keep the model alive."""
 
     def __init__(self, ddp: DistributedDataParallel) -> None:
@@ -171,17 +153,11 @@ class _Model(Recoverer):
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
         self._wrapping = _wrappings.get(ddp) or _Wrapping(ddp)
         self._watch = Watch(sync, 1, _weakly(self._compared))
-        self.buckets = Buckets(ddp, sync, self._watch)
-        self._has_failed = False  # a step has, since its last forward pass
-        self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
-        self._is_undone = False  # the calls of its last forward pass have been
-        self._passes = Passes(sync, 1, _weakly(self._reduced), self.buckets.reorderings, self._wrapping.name)
+        self._passes = Passes(sync, 1, _weakly(self._reduced), self._wrapping.name)
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
-        self._last_pass = _compat.autograd.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
-        self._compressors = _Compressors()
         self._count_of_active_ranks: list[Work] = []
         self._in_join = False
         self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
@@ -190,9 +166,8 @@ class _Model(Recoverer):
         for name, parameter in self._parameters() if self._watch.compares else []:
             if name not in self._wrapping.trained or id(parameter) in self._written.embeddings:
                 self._first_digests[parameter] = digest(parameter)
-        self.restart = Restart(sync, [ddp.module], _weakly(self._fixed_in_a_try))
         self._forecast = Forecast(sync.job, ddp.module.parameters())
-        sync.recoverers.add(self)
+        sync.models.add(self)
 
     def note_join(self, entered: bool) -> None:
         """Inside one, a rank that has run out of inputs answers only DDP's own calls. At its end all have one rank's weights."""
@@ -223,13 +198,7 @@ class _Model(Recoverer):
         self._watch.compares = self._is_guarded and self._is_in_step
         if self._is_guarded:
             self._look_for_writes(ddp)
-        self._is_undone = False
         self._forecast.before_forward()
-        self.restart.before_forward()
-        if self._has_failed:
-            # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
-            ddp.require_forward_param_sync = True
-            self._has_failed, self._may_restart = False, True
         if _compat.ddp.is_counting_active_ranks(ddp):
             self._count_of_active_ranks.clear()
             ddp.process_group.keep_next_all_reduce(self._count_of_active_ranks)
@@ -238,12 +207,6 @@ class _Model(Recoverer):
         ddp.process_group.reserve_for_this_thread()
         ddp.process_group.has_unused_parameters |= ddp.find_unused_parameters
         self._in_iteration = True
-        if self._may_restart:
-            self._forget_unfinished_iteration(ddp)
-            self._may_restart = False
-        self._compressors.states = [state for state in _compat.ddp.comm_hook_states(ddp) if hasattr(state, "q_memory_dict") or hasattr(state, "start_localSGD_iter")]
-        if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
-            self._compressors.begin_iteration()
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -251,61 +214,21 @@ class _Model(Recoverer):
                 parameter.register_post_accumulate_grad_hook(_weakly(self._note_gradient))
         self._unhooked = [parameter for parameter in self._unhooked if not parameter.requires_grad]
 
-    def _forget_unfinished_iteration(self, ddp: DistributedDataParallel) -> None:
-        """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
-
-        Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
-        So must they forget the order of a pass that has failed, which some may never have begun, and some have left half way.
-        """
-        forget = not ddp.require_backward_grad_sync
-        cleared = all(parameter.grad is None for _, parameter in self._parameters())
-        if cleared and self._compressors.can_tell_iterations_apart():
-            self._compressors.go_back(self._version())
-        if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
-            forget = (forget and self._expects_gradients) or cleared or self.restart.strays.are_pending
-        elif ddp.static_graph and self.buckets.is_learning_graph():
-            self.buckets.forget_graph(ddp)
-            forget = True
-        else:
-            forget |= not ddp.static_graph or (self.buckets.is_due and not self.buckets.has_order)
-        if forget:
-            self.buckets.forget(ddp)
-            self._expects_gradients = False
-
     def is_in_pass(self) -> bool:
         return _compat.autograd.may_reach(self._module.parameters())
 
-    def begin_try(self, iteration: str, again: bool) -> None:
-        if self._compressors.states:
-            self._compressors.begin_try(self._version(), again)
-
-    def recover(self, setback: Setback) -> None:
-        self._has_failed |= setback.failed
-        self._is_undone |= setback.spoilt_forward and self._in_iteration
-        self._in_iteration &= not setback.failed
-        attempt = self._watch.attempt
-        failed = attempt is not None and attempt.error is not None
-        if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
-            spoilt.add(parameter for _, parameter in self._parameters())
-            self._compressors.go_back(self._version())
-        if failed:
-            self._watch.attempt = None
+    def is_cut_short(self) -> bool:
+        return False  # DDP says so itself
 
     def _before_gradient(self, gradient: Tensor) -> None:
-        if self._is_undone:
-            raise BraidError("the calls of this model's forward pass have been undone with their step: do the whole iteration again")
         if self._expects_gradients:
             self._forecast.before_reducing()
-        self.restart.look()
         self._passes.look()
 
     def _note_gradient(self, parameter: Tensor) -> None:
         """The model's own backward pass books its comparison. A forward pass may have none, and may be one rank's alone."""
-        self._last_pass = _compat.autograd.backward_pass()
         if self._expects_gradients:
             self._expects_gradients = self._in_iteration = False
-            if self._compressors.states and (self._watch.attempt is None or self._watch.attempt.ended):
-                self._compressors.save(self._version())
             self._watch.expect_gradients()
             if self._is_in_step:
                 self._passes.expect_gradients(self._watch)
@@ -314,75 +237,14 @@ class _Model(Recoverer):
         """Not the buffers, which each rank's forward pass changes in its own way."""
         return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
 
-    def _fixed_in_a_try(self) -> list[Tensor]:
-        """Those that DDP ignores too. An embedding's max_norm scales its rows alike in every try."""
-        return [parameter for parameter in self._module.parameters() if id(parameter) not in self._written.embeddings]
-
     def _reduced(self) -> list[Tensor]:
         return [p for name, p in self._parameters() if name in self._wrapping.trained and id(p) not in self._written.embeddings]
-
-    def _version(self) -> int:
-        """It grows when an optimizer changes the weights."""
-        return sum(_compat.autograd.version_of(parameter) for _, parameter in self._parameters() if not self._may_differ(parameter))
-
-    def _may_differ(self, parameter: Tensor) -> bool:
-        return not parameter.requires_grad or id(parameter) in self._written.embeddings
 
     def _compared(self) -> Named:
         """Those that may come to differ must still have been the same before the first forward pass."""
         named = self._parameters()
         first = [(name, self._first_digests[parameter]) for name, parameter in named if parameter in self._first_digests]
         return [*first, *((name, self._written.to_compare(parameter)) for name, parameter in named)]
-
-
-class _Compressors:
-    """PowerSGD's states, and post-local SGD's, which must not keep the errors or the count of an iteration that is done again."""
-
-    def __init__(self) -> None:
-        self.states: list[Any] = []
-        self._saved: list[dict[str, Any]] = []
-        self._version: int | None = None  # the weights', when they were saved
-        self._is_new = False
-        self._sees_updates = False  # one through .data leaves the version as it is
-        self._of_try: list[dict[str, Any]] | None = None  # as this try's first pass found them
-        self._version_of_try = -1  # as it began
-
-    def can_tell_iterations_apart(self) -> bool:
-        return self._sees_updates or all(saved["iter"] == 0 for saved in self._saved)
-
-    def begin_iteration(self) -> None:
-        self._is_new = True
-
-    def begin_try(self, version: int, again: bool) -> None:
-        """A retry has the weights that the try began with, whatever their version: the script may have loaded them."""
-        if again and self._of_try is not None:
-            self._saved, self._version = self._of_try, version
-            self.go_back(version)
-        elif again and self._version == self._version_of_try:
-            self._version = version
-        self._of_try, self._version_of_try = None, version
-
-    def save(self, version: int) -> None:
-        """A pass is about to change them. It is an iteration's first if the gradients were cleared, or the weights have changed."""
-        self._sees_updates |= self._version not in (None, version)
-        if self._is_new or version != self._version:
-            self._saved = self._read()
-            self._version, self._is_new = version, False
-            self._of_try = self._of_try or self._saved
-        self._of_try = self._of_try or self._read()
-
-    def _read(self) -> list[dict[str, Any]]:
-        return [self._copy({name: getattr(state, name) for name in _HOOKS_STATE if hasattr(state, name)}) for state in self.states]
-
-    def go_back(self, version: int) -> None:
-        for state, saved in zip(self.states, self._saved if version == self._version else []):
-            for name, value in self._copy(saved).items():
-                setattr(state, name, value)
-
-    @staticmethod
-    def _copy(state: dict[str, Any]) -> dict[str, Any]:
-        """A pass replaces each error, and writes into the rest."""
-        return {name: dict(value) if name == "error_dict" else copy.deepcopy(value) for name, value in state.items()}
 
 
 def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:

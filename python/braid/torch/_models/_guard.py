@@ -244,7 +244,6 @@ class Watch:
         self.attempt: Attempt | None = None
         self.compares, self.guard = is_on(), Guard(sync, teams)
         self._sync, self._teams, self._parameters = sync, teams, parameters
-        self._round = 0  # of the last step that was counted
 
     def restart(self, advice: str) -> None:
         """Compare as in a new model, as every rank must from the same point."""
@@ -268,12 +267,8 @@ class Watch:
         previous, self.attempt = self.attempt, attempt
         if previous is attempt or not self.compares:
             return False
-        # Ranks leave a failed step at different points, so only those that committed can be counted.
         if previous is not None and self._sync.has_committed(previous):
             self.guard.count()
-            self._round = previous.round
-        if attempt.round != self._round:  # some step has failed since, and the scripts may have gone different ways
-            self.guard.hasten()
         self.guard.measure(self._parameters)
         self.guard.send()
         return True

@@ -28,7 +28,7 @@ from .._steps._pipeline import Attempt
 from .._steps.sync import Sync
 from ._guard import Watch
 from ._passes import Passes
-from ._recovery import OUTSIDE_BACKWARD, Recovery
+from ._sharded import Sharded
 
 Tensor = torch.Tensor
 
@@ -36,13 +36,13 @@ Tensor = torch.Tensor
 def reduce_across_sites(units: Sequence[Unit], sync: Sync, teams: Sequence[int]) -> None:
     """For a mesh that spans the sites. ``teams`` says how many ranks make one replica of each unit."""
     watch = Watch(sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
-    recovery = Recovery(units, sync, math.lcm(*teams))
-    sent, model = _tell(watch, recovery.passes, sync), next(sync.model_numbers)
+    sharded = Sharded(units, sync, math.lcm(*teams))
+    sent, model = _tell(watch, sharded.passes), next(sync.model_numbers)
     for number, (unit, count) in enumerate(zip(units, teams)):
-        _Reducer(unit, sync, count, recovery, f"model {model} unit {number}", sent)
+        _Reducer(unit, sync, count, sharded, f"model {model} unit {number}", sent)
 
 
-def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt], None]:
+def _tell(watch: Watch, passes: Passes) -> Callable[[Unit, Attempt], None]:
     """What to call when a unit's gradient has set off."""
     outside: set[Unit] = set()  # those of this iteration that set off outside a backward pass
 
@@ -51,7 +51,6 @@ def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt],
             watch.expect_gradients()
             passes.expect_gradients(watch)
             return
-        sync.no_retry = OUTSIDE_BACKWARD
         if unit in outside or not outside:
             outside.clear()
             watch.compare_after(attempt)
@@ -148,21 +147,18 @@ def sum_of(unit: Unit, name: str, teams: int, params: Sequence[Any], shares: Seq
 class _Reducer:
     """Takes over the end of one unit's backward pass."""
 
-    def __init__(self, unit: Unit, sync: Sync, teams: int, recovery: Recovery, name: str, sent: Callable[[Unit, Attempt], None]) -> None:
+    def __init__(self, unit: Unit, sync: Sync, teams: int, sharded: Sharded, name: str, sent: Callable[[Unit, Attempt], None]) -> None:
         self._name, self._stand_in = name, _NoAllReduce(unit.replicas)
-        self._unit, self._sync, self._teams, self._recovery, self._sent = unit, sync, teams, recovery, sent
+        self._unit, self._sync, self._teams, self._sharded, self._sent = unit, sync, teams, sharded, sent
         take_over(unit, self._post_backward)
 
     def _post_backward(self) -> None:
-        self._recovery.before_adding(self._unit)
+        self._sharded.enter_backward(self._unit)
         take_shares(self._unit, self._stand_in, self._reduce_across_sites)
-        self._recovery.note(self._unit)
+        self._sharded.leave_backward(self._unit)
 
     def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
-        sync, held = self._sync, self._unit in self._recovery.holding
         reduced = sum_of(self._unit, self._name, self._teams, params, shares, *self._stand_in.asked)
-        work = sync.start(replace(reduced, blank=0.0), in_order=True)
-        if held:  # no undo can give those back
-            self._recovery.takers[self._unit] = work.operation.attempt
+        work = self._sync.start(replace(reduced, spoils=True), in_order=True)
         self._sent(self._unit, work.operation.attempt)
-        sync.add_to_gradients(work, params, shares)
+        self._sync.add_to_gradients(work, params, shares)

@@ -24,7 +24,7 @@ Future = torch.futures.Future
 
 _NO_TURN = "a callback that also waits for a future of the script's own has no place among the calls, and can make none: wait for that future first"
 _OVERTAKEN = "a later message with the same peer and tag has overtaken this callback's: wait for its future first, or use another tag"
-_BLIND = "it cannot be tried again, as a callback has run that did not look at its future"
+_BLIND = "a step has failed, and a callback has run that did not look at its future"
 
 
 class _Running(threading.local):
@@ -39,9 +39,9 @@ _callbacks: weakref.WeakKeyDictionary[threading.Thread, Callbacks] = weakref.Wea
 class FailedInCallback(BraidError):
     """Only the caller may go on after a step has failed, or its own later calls would meet a callback's retry at another rank."""
 
-    def __init__(self, error: Exception | None, report: Callable[[], None], forbid_retry: Callable[[str], None]) -> None:
-        super().__init__(f"{error or 'the step has failed'}; a callback cannot try again: whoever waits for its future is told, and can")
-        self.report, self.forbid_retry = report, forbid_retry
+    def __init__(self, error: Exception | None, report: Callable[[], None], give_up: Callable[[str], object]) -> None:
+        super().__init__(f"{error or 'the step has failed'}; a callback cannot go on: whoever waits for its future is told")
+        self.report, self.give_up = report, give_up
 
 
 def in_callback() -> bool:
@@ -175,7 +175,7 @@ class Eventual(Future):
         return self.wait() if self.is_decided() else super().value()
 
     def then(self, callback: Callable[[Future], Any]) -> Future:
-        """The callback runs even if the step fails, as someone may be waiting for it. One that does not look may spoil a retry."""
+        """The callback runs even if the step fails, as someone may be waiting for it. One that does not look may have spoilt what was put back."""
 
         def task() -> Any:
             try:
@@ -185,7 +185,7 @@ class Eventual(Future):
                 with suppress(Exception):
                     callback(self)
                 if isinstance(failure, FailedInCallback) and looks == self._looks:
-                    failure.forbid_retry(_BLIND)
+                    failure.give_up(_BLIND)
                 raise
             return callback(self)
 

@@ -18,7 +18,6 @@ from __future__ import annotations
 
 import functools
 import hashlib
-import time
 import zlib
 from collections import deque
 from contextlib import contextmanager, suppress
@@ -34,7 +33,7 @@ from ...errors import AbortedError, AgentError, BraidError, ExcludedError, InDou
 from ...job import Job
 from ...step import Handle, Step
 from .._data._collectives import Collective, Transfer, flatten
-from .._data._site import Site
+from .._data._site import Site, reprieve
 from .._data._staging import Arrival, Ready, Streams, copy_in, extents, is_freed, overlap, raw, shaped_like
 from ._launches import PROPOSALS, Launch, Stage
 from ._outcomes import Outcomes
@@ -44,7 +43,6 @@ from ._sums import Sums
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative. A count of n is _COUNT - n.
 _END, _FAILED, _COUNT = -1, -2, -3
 
-BEGUN_AGAIN = "it has begun its iteration again"
 STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
 
 _UNFINISHED = "a step committed though this site did not finish it, so it must catch up"
@@ -66,9 +64,6 @@ class Attempt:
     label: str = ""  # see _position.py
     iteration: str = ""  # as of its last call
     calls: int = 0
-    meets: bool = False  # see _meet()
-    of_forward: bool = False  # all of them are a forward pass's
-    began: float = 0.0  # when its step did
     alone: list[Operation] = field(default_factory=list)  # if it is one call, that call's, until they are sent
     sharing: list[Attempt] = field(default_factory=list)  # later lone calls that are taken in its step
     offered: int = 0  # the site's least count, if that is what its senders last agreed on
@@ -81,7 +76,6 @@ class Attempt:
     receiving: bool = True  # and its receivers
     held: list[tuple[Operation, list[Launched], Any]] = field(default_factory=list)  # see Pipeline.writes_after_commit
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
-    blanks: list[tuple[Sequence[torch.Tensor], float]] = field(default_factory=list)  # see Collective.blank
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
     launches: list[Launch] = field(default_factory=list)  # of its calls
     subjects: str = ""  # a digest of theirs, as far as they have been sent
@@ -173,7 +167,7 @@ class Pipeline:
 
     Attributes:
         awaited: Whether the caller is waiting, and so will queue nothing more.
-        shared: How many attempts have committed in an earlier one's step, less the steps that were no attempt's.
+        shared: How many attempts have committed in an earlier one's step.
         has_rounds: If False, every attempt after a failed one is skipped.
         writes_after_commit: No result is written, or can be waited for, before its step has committed.
     """
@@ -189,7 +183,7 @@ class Pipeline:
         self._undo = Undo(shaped_like)
         self._previous: Attempt | None = None  # the sender's
         self._broken: Exception | None = None  # why no more steps can be taken, as when the site's ranks are out of line
-        self._outcomes = Outcomes(job)
+        self.outcomes = Outcomes(job)
         self._sender = Worker("braid-sender")
         self._receiver = Worker("braid-receiver")
         self._gatherer: Worker | None = None  # it writes what the caller has had gathered
@@ -217,22 +211,6 @@ class Pipeline:
         """Have the attempt abort, though it stays open."""
         self._sender.submit(self._guard, attempt, self._fail, attempt, reason)
 
-    def save(self, attempt: Attempt, tensors: Sequence[torch.Tensor]) -> None:
-        """Have an abort put back tensors that the caller is about to write to. It waits until they have been copied."""
-        ready = Ready.now(tensors)
-
-        def claim() -> None:
-            attempt.gpus.update([ready.device] if ready else [])
-            with self._sender_streams.after(ready):
-                for tensor in tensors:
-                    self._save(tensor.data)
-
-        self._sender.call(functools.partial(self._guard, attempt, claim))
-
-    def abort_unused(self) -> None:
-        """Abort a step before the first attempt. Nobody waits for it, and nothing is skipped for it."""
-        self._sender.submit(self._guard, Attempt(-1), self._take_empty_step, BEGUN_AGAIN)
-
     def watch(self, attempt: Attempt) -> None:
         """Say that someone waits for results before the attempt's end. See Step.watch()."""
         self._sender.submit(self._guard, attempt, self._watch, attempt)
@@ -247,7 +225,7 @@ class Pipeline:
         if self._broken is None:
             self._abort_launches()
             self._sender.submit(self._receiver.submit, self._site.close)
-        self._broken = self._outcomes.give_up(why, error)
+        self._broken = self.outcomes.give_up(why, error)
         self.changes.announce()
 
     @property
@@ -366,37 +344,13 @@ class Pipeline:
             raise self._broken
         if self._broken is not None:  # a script may take such an error, as of too little memory, for one that passes
             raise JobLostError(f"this rank can take no more steps after {self._broken!r}: launch every site again, from a checkpoint")
-        if attempt.meets:
-            self._meet(attempt.alone[0].collective.timeout if attempt.alone else None)
-        attempt.step, attempt.began = self._job.step(borrow=True), time.monotonic()
-
-    def _meet(self, timeout: float | None) -> None:
-        """Pass over other ranks' abort_unused(), which is meant for a thread that names its iterations."""
-        while not self._take_empty_step(timeout=timeout):
-            pass
-        self.shared -= 1
-
-    def _take_empty_step(self, announcement: str = "", timeout: float | None = None) -> bool:
-        """Return False if a rank has announced that it begins again."""
-        empty = Attempt(-1, self._job.step(borrow=True))
-        if announcement:
-            empty.step.announce(announcement)
-        self._allow(empty, timeout)
-        self._agree(empty, _END, timeout)
-        try:
-            self._outcomes.commit(empty.step, time.monotonic(), empty.discordant)
-        except JobLostError as lost:
-            self._broken = lost
-            raise
-        except AbortedError as abort:
-            if abort.announcement != BEGUN_AGAIN:
-                raise
-            return False
-        return True
+        attempt.step = self._job.step(borrow=True)
 
     def _allow(self, attempt: Attempt, timeout: float | None) -> None:
-        """A step has the longest of its calls' timeouts, where None is the job's."""
+        """A step has the longest of its calls' timeouts, where None is the job's. Where that is final, a named iteration gets the reprieve too."""
         if attempt.step is not None:
+            if attempt.iteration and self.outcomes.are_final and (timeout is None or attempt.sharing):
+                timeout = (timeout or self._job.timeout) + reprieve(self._job.timeout)
             attempt.step._timeouts.add(timeout)
             self._site.set_timeout(max(attempt.step.timeout, self._job.timeout))
 
@@ -412,8 +366,6 @@ class Pipeline:
         attempt, collective, launch = operation.attempt, operation.collective, operation.launch
         if operation.ready is not None:
             attempt.gpus.add(operation.ready.device)
-        if collective.blank is not None:
-            attempt.blanks.append((collective.outputs, collective.blank))
         if collective.subject:
             attempt.subjects = _digest(attempt.subjects + collective.subject)
         self._wait_for_inputs(operation)
@@ -456,11 +408,8 @@ class Pipeline:
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
         if collective.keeps and output.is_cpu:
             return self._undo.claim(output, _is_freed_or_same)
-        return self._save(output) if collective.blank is None and not collective.spoils else output
-
-    def _save(self, output: torch.Tensor) -> torch.Tensor:
-        """A script may free a provisional result once it has used it, as FSDP1 does."""
-        return self._undo.claim(output, lambda output, copy: is_freed(output))
+        # A script may free a provisional result once it has used it, as FSDP1 does.
+        return output if collective.spoils else self._undo.claim(output, lambda output, copy: is_freed(output))
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
         source, itemsize = transfer.source, transfer.source.element_size()
@@ -585,7 +534,7 @@ class Pipeline:
             try:
                 if attempt.failing:  # whoever failed first has asked for the abort, and the blame is theirs
                     attempt.step.abstain()
-                self._outcomes.commit(attempt.step, attempt.began, attempt.discordant, attempt.iteration)
+                self.outcomes.commit(attempt.step, attempt.discordant)
                 if attempt.failing and self._job.elastic:
                     raise ExcludedError(_UNFINISHED)
                 if attempt.failing:
@@ -633,8 +582,6 @@ class Pipeline:
         except Exception as error:
             self._broken = attempt.error = error  # no longer an AbortedError, which would promise that all was put back
         attempt.writers = []
-        if not isinstance(attempt.error, InDoubtError):
-            attempt.blanks = []  # they would keep the gradients alive
         for later in attempt.sharing:
             later.error = attempt.error
         for call in (attempt, *attempt.sharing):
@@ -646,8 +593,5 @@ class Pipeline:
             torch.cuda.synchronize(gpu)  # the caller's "x /= n" may still be queued, on any stream
         if not attempt.skipped:
             self._undo.restore()
-        for outputs, blank in attempt.blanks:
-            for output in outputs:
-                output.data.fill_(blank)
         for gpu in attempt.gpus:
             torch.cuda.synchronize(gpu)

@@ -2,23 +2,17 @@
 
 from __future__ import annotations
 
-import itertools
 from datetime import timedelta
-from typing import Any, Callable, Protocol, Sequence
+from typing import Callable, Protocol, Sequence
 
 import torch
 
 from ..._mail import Delivery, Mailbox
-from ..._threads import in_background
-from ...errors import AbortedError
 from .. import _compat
 from ._futures import Eventual, Future, completed, in_callback
 from ._pipeline import Operation
-from ._position import Position
 
 Tensor = torch.Tensor
-
-_ASK_EVERY = 2.0  # seconds between a receiver's questions to its sender
 
 
 class Waiter(Protocol):
@@ -122,7 +116,7 @@ class MessageWork(_compat.groups.Work):
         return True
 
     def is_completed(self) -> bool:
-        return (self._delivery.done or self._delivery.held) and self.wait()
+        return self._delivery.done and self.wait()
 
     def is_success(self) -> bool:
         return self._delivery.done and self._delivery.error is None
@@ -140,44 +134,6 @@ class MessageWork(_compat.groups.Work):
     def source_rank(self) -> int:
         self.wait()
         return self._delivery.peer
-
-
-@_compat.dynamo.untraced
-class ReceiveInTry(MessageWork):
-    """A receive in a named try. If its sender begins that again, the message will never come, and this rank must go back too."""
-
-    def belong_to(self, position: Position, kind: object, senders: Sequence[int], cards: Sequence[Any]) -> None:
-        """The ranks that may send it are asked in turn."""
-        self._position, self._kind, self._try = position, kind, position.this_try
-        self._senders, self._cards = senders, cards
-        self._is_taken_back = False
-
-    def wait(self, timeout: timedelta | None = None) -> bool:
-        position = self._position
-        if not self._delivery.done and position.this_try == self._try and not (_compat.autograd.in_backward() or in_callback()):
-            in_background(self._ask_its_sender)
-        elif not self._delivery.done:
-            self._mailbox.release(self._delivery)
-        try:
-            return super().wait(timeout)
-        except AbortedError:
-            if position.this_try == self._try and not self._is_taken_back:
-                position.has_called = position.has_failed = self._is_taken_back = True
-                position.take_back(self._kind)
-            raise
-
-    def _ask_its_sender(self) -> None:
-        mailbox, delivery = self._mailbox, self._delivery
-        for peer in itertools.cycle(self._senders):
-            has_news = mailbox.changes.wait(lambda: delivery.done or delivery.held, _ASK_EVERY)
-            if delivery.done:
-                return
-            if self._position.this_try != self._try:
-                return mailbox.release(delivery)
-            if delivery.held or (not has_news and mailbox.is_posted(self._try, self._cards[peer].address)):
-                peer = delivery.held_from if delivery.held else peer
-                why = f"rank {peer} has begun its iteration again, and not sent tag {delivery.tag}"
-                mailbox.withdraw(delivery, AbortedError(why, site=self._cards[peer].site, cause="requested"))
 
 
 @_compat.dynamo.untraced

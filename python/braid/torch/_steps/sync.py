@@ -12,7 +12,7 @@ import time
 import weakref
 from collections import deque
 from contextlib import contextmanager, suppress
-from typing import Any, Callable, Iterator, NoReturn, Sequence
+from typing import Any, Callable, Iterator, NoReturn, Protocol, Sequence
 
 import torch
 
@@ -29,20 +29,15 @@ from .._data._staging import Ready
 from . import _futures
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._launches import Launch, Launches, want
-from ._pipeline import BEGUN_AGAIN, STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._position import NEEDS_ITERATION, Iteration, Position, name_of
-from ._tries import Recoverer, Script, Setback
+from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
+from ._position import ONCE, Iteration, Position, Script, name_of
 from ._work import Work
 
-_LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
-_PART_OF_THE_WORLD = f"a step has failed, and the ranks outside this group have not; to try it again, {NEEDS_ITERATION}"
-_AFTER_SETTLE = f"a call has followed settle(), and may not be the one that other ranks make; outside join(), {NEEDS_ITERATION}"
-_AFTER_A_FAILURE = f"a call has followed a failed step, and nothing shows whether the script has gone back or gone on; {NEEDS_ITERATION}"
-_BESIDE_A_RETRY = f"another thread has begun its iteration again since this one's last call; on this one too, {NEEDS_ITERATION}"
+_LEFT_OPEN = "a backward pass that raised has left its step open"
+_UNPLACED = "a call has followed {}, and may not be the one that other ranks make; outside join(), call iteration(n) first, at every rank"
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends, so its step could never commit: turn that off, and compile only the model"
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
-_claiming = threading.Lock()  # a thread that takes a group for itself holds it
 
 
 def end_forward_steps() -> None:
@@ -51,6 +46,14 @@ def end_forward_steps() -> None:
         if sync._of_forward and sync._position is sync.position and not in_backward():
             sync._callbacks().wait()
             sync._end_open()
+
+
+class Model(Protocol):
+    def is_in_pass(self) -> bool:
+        """Whether this thread's backward pass may reach it. See Sync.has_model for one that cannot tell."""
+
+    def is_cut_short(self) -> bool:
+        """Whether an exception has left it amid a pass."""
 
 
 class Sync:
@@ -71,15 +74,12 @@ class Sync:
 
     Attributes:
         waited: The seconds that its caller has spent waiting for results and commits.
-        no_retry: Why a step that fails must not be tried again, if it must not.
-        is_subgroup: Whether it was made in a world.
-        is_partial: Whether some of the world's ranks are not in the job.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
-        has_model: If False, a call inside a backward pass is like any other, unless that pass may reach a recoverer's model.
+        has_model: If False, a call inside a backward pass is like any other, unless that pass may reach one of the ``models``.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
             and what it gives after_backward() runs once the step has ended.
-        recoverers: They mend what a failure leaves half done outside the step's tensors.
+        models: Those whose gradients it reduces.
         model_numbers: Each model whose gradients it reduces takes the next, as it is wrapped.
     """
 
@@ -88,11 +88,9 @@ class Sync:
         site = site_group if isinstance(site_group, Site) else Site.like(job, site_group)
         self.site = site
         self.waited = 0.0
-        self.no_retry = ""
-        self.is_subgroup = self.is_partial = False
         self.follows_backward = self.has_model = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
-        self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
+        self.models: weakref.WeakSet[Model] = weakref.WeakSet()
         self.model_numbers = itertools.count()
         self._pipeline = Pipeline(job, site)
         self._script = script or Script()
@@ -113,15 +111,12 @@ class Sync:
         self._withheld: Attempt | None = None  # the last whose call has returned inside a backward pass without its result
         # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
         self._passes: dict[int, Callable[[], object]] = {}
-        self._setback = Setback()  # the recoverers have yet to hear of it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._futures_wait = False
         self._completer: Worker | None = None  # of futures outside a backward pass
         self._turns: deque[bool | None] = deque()  # for each call that is queued behind callbacks, whether it begins a step or ends one
-        self._is_ddps = False  # the calls are: see _ddps_own()
-        self._kept: list[Work] | None = None  # see take_once()
-        self._replayed: list[Work] = []
+        self._is_ddps = False  # the calls are: see take_apart()
         _futures.follow_collections()
         _compat.autograd.when_backward_raises(_raise_withheld)
         _syncs.add(self)
@@ -154,16 +149,9 @@ class Sync:
             raise BraidError(_COMPILED_AUTOGRAD)
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
-        if self._replayed:
-            earlier = self._replayed.pop(0)
-            for output, result in zip(outputs, earlier.outputs, strict=True):
-                output.copy_(result)
-            return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
         self.check_call()
         position = self.claim()
-        if not (position.iteration or _compat.state_dicts.is_saving_thread(caller())) and self._script.repeats_call(self._key):
-            raise self.give_up(_BESIDE_A_RETRY)
         launches = self._launches()
         if launches is not None and launches.pending():
             launches.want_what_is_touched(collectives)
@@ -193,12 +181,10 @@ class Sync:
         return all(each.addends and native.take(each.addends.teams, each.inputs[0].device) for each in collectives)
 
     def iteration(self, iteration: Iteration) -> None:
-        """Say which iteration this rank begins, or begins again. See braid.torch.iteration. In an elastic job it only labels steps."""
-        if self.job.elastic:
-            self.claim().begin(name_of(iteration))
-        else:
-            self.claim()
-            self._script.begin_try(iteration)
+        """Say which iteration this rank begins: see braid.torch.iteration. After AbortedError it may be the same again."""
+        if self.claim().iteration == name_of(iteration) and not self.job.elastic:
+            self._end_all()
+        self._script.begin_iteration(iteration)
 
     @property
     def position(self) -> Position:
@@ -208,18 +194,15 @@ class Sync:
     def claim(self) -> Position:
         """Make this one of the calling thread's groups."""
         position = self.position
-        position.has_called = True
         if self._position is not position:
-            self._change_user(position, self._calling_thread())
+            self._position, self._thread = position, self._calling_thread()
         return position
 
     def check_call(self) -> None:
         """Raise if the calling thread may make no call."""
         position = self.position
-        if position.lost or position.has_settled:
-            raise self.give_up(position.lost or _AFTER_SETTLE)
-        if position.has_failed and not self._pipeline.is_broken:  # or else the call says what has broken it
-            raise self.give_up(_AFTER_A_FAILURE)
+        if position.lost or (position.stopped_by and not self._pipeline.is_broken):  # or else the call says what has broken it
+            raise self.give_up(position.lost or _UNPLACED.format(position.stopped_by))
 
     def give_up(self, why: str, error: Exception | None = None) -> JobLostError:
         """Lose the job, at every site."""
@@ -244,7 +227,7 @@ class Sync:
     def _add_sums(self, attempt: Attempt | None) -> None:
         """It has ended, or else its results are provisional and all in place."""
         if attempt is not None and attempt.error is None:
-            attempt.sums.add(None if attempt.ended else functools.partial(self._pipeline.save, attempt))
+            attempt.sums.add()
 
     def has_committed(self, attempt: Attempt) -> bool:
         """Wait for the outcome of a step that has been ended, without raising it."""
@@ -272,6 +255,9 @@ class Sync:
         """Every later step then fails as that did. It is for callers whose ranks may hear of it at different calls, and name no iteration."""
         self._pipeline.has_rounds = False
 
+    def lose_job_at_first_failure(self) -> None:
+        self._pipeline.has_rounds, self._pipeline.outcomes.are_final = False, True
+
     def enter_forward(self, model: object) -> None:
         """Calls made until the next enter_forward(None) leave their step open for the backward pass, which saves a commit for each.
 
@@ -283,34 +269,21 @@ class Sync:
         self._in_forward, self._forward_has_calls = model, False
 
     def take_apart(self, calls: Callable[[], None]) -> None:
-        """Make the calls one step, even in a forward pass, unless the caller or a backward pass has one open. Repeating them must do no harm."""
+        """Make DDP's broadcasts one step, even in a forward pass, unless the caller or a backward pass has one open.
+
+        They have no position: a rank that validates alone makes them there, and the others in their next iteration.
+        """
         self._callbacks().wait()
         if in_backward() or (self._open is not None and not self._of_forward):
             return calls()
         self._end_open()
-        with self._ddps_own():
-            self.begin()
-            calls()
-        self.commit()
-
-    def take_once(self, works: list[Work], calls: Callable[[], None]) -> None:
-        """Make the calls, and add their Works to the list. If it has them already, the calls only get those results again."""
-        self._callbacks().wait()
-        try:
-            self._kept, self._replayed = works, list(works)
-            with self._ddps_own():
-                calls()
-        finally:
-            self._kept, self._replayed = None, []
-
-    @contextmanager
-    def _ddps_own(self) -> Iterator[None]:
-        """Its broadcasts have no position: a rank that validates alone makes them there, and the others in their next iteration."""
         try:
             self._is_ddps = True
-            yield
+            self.begin()
+            calls()
         finally:
             self._is_ddps = False
+        self.commit()
 
     @contextmanager
     def waiting_futures(self) -> Iterator[None]:
@@ -370,7 +343,7 @@ class Sync:
         return self._watch_backward()
 
     def _may_reach_model(self) -> bool:
-        return in_backward() and self.follows_backward and any(self.has_model or each.is_in_pass() for each in list(self.recoverers))
+        return in_backward() and self.follows_backward and any(self.has_model or each.is_in_pass() for each in list(self.models))
 
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises. Inside a model's backward pass, that does."""
@@ -410,33 +383,18 @@ class Sync:
         is taken. The next call must come after iteration(), or it loses the job.
         An elastic job needs no iteration(). There it may raise InDoubtError: call it again.
         """
-        self._stop()
-        if self._counts_steps:
-            self.position.has_settled = (self._position or self.position).has_settled = True
-            if self._open is not None and self.position.is_named:  # this site's other ranks may be waiting in another group
-                self._script.abort_try(self.position)
-        self._end_all()
-        return self.job.commits + self._pipeline.shared
-
-    def _stop(self) -> None:
         self._callbacks().wait()
-        self._in_forward, self._kept, self._replayed, self._is_ddps = None, None, [], False
-        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
-            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
-            self._add_sums(self._last)
-        for recoverer in [] if self.job.elastic else list(self.recoverers):
-            recoverer.check_stop()
-
-    @uninterrupted
-    def _abort_next(self, position: Position) -> None:
-        """If a step that is still under way fails, this one is skipped."""
-        with _claiming:
-            if self._key not in position.told and self._position is position:
-                self._begin(position)
-                self._end_open(abort=BEGUN_AGAIN)
-            elif self._key not in position.told and self._position is None:
-                self._pipeline.abort_unused()
-                position.told.add(self._key)
+        self._in_forward, self._is_ddps, position = None, False, self.position
+        if self._counts_steps:
+            position.stopped_by = (self._position or position).stopped_by = "settle()"
+        is_cut_short = self._open is not None or any(model.is_cut_short() for model in list(self.models))
+        if is_cut_short and self._pipeline.outcomes.are_final:
+            with suppress(JobLostError):  # the script may be about to save, and exit
+                self._end_all()
+            self.give_up(f"settle() has cut an iteration short. {ONCE}")
+        else:
+            self._end_all()
+        return self.job.commits + self._pipeline.shared
 
     def _end_all(self) -> None:
         self._end_open(abort="interrupted")
@@ -448,7 +406,6 @@ class Sync:
             self.resolve()
         self._add_sums(self._last)
         self._passes.clear()
-        self._recover()
 
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
@@ -473,17 +430,12 @@ class Sync:
         """Elastic and torchft keep their own ranks in line."""
         return self.follows_backward and not self.job.elastic
 
-    @uninterrupted
-    def _change_user(self, position: Position, thread: threading.Thread) -> None:
-        with _claiming:
-            self._position, self._thread = position, thread
-
     def _calling_thread(self) -> threading.Thread:
         return self._thread if in_backward() else caller()
 
     def _can_go_on(self) -> bool:
         error = self._last and self._last.error
-        return not (self.no_retry or self._pipeline.is_broken or isinstance(error, AgentError))
+        return not (self._pipeline.is_broken or isinstance(error, AgentError))
 
     def _stop_threads(self) -> None:
         self._pipeline.stop()
@@ -534,7 +486,7 @@ class Sync:
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
             self._end_open()
         if self._open is not None and not (self._explicit or self._of_forward or watched):
-            raise BraidError(_LEFT_OPEN)
+            raise self._left_open()
         alone = self._open is None and not joins
         attempt = self._new_attempt(position) if alone else self._open or self._open_attempt(position)
         operations = [Operation(attempt, collective, ready) for collective in collectives]
@@ -547,22 +499,20 @@ class Sync:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
         else:
-            attempt.of_forward = self._of_forward = self._forward_has_calls = not (watched or self._explicit)
+            self._of_forward = self._forward_has_calls = not (watched or self._explicit)
             for operation in operations:
                 self._pipeline.start(operation)
-        work = Work(self, operations[-1], outputs, alone)
-        if self._kept is not None:
-            self._kept.append(work)
-        return work
+        return Work(self, operations[-1], outputs, alone)
+
+    def _left_open(self) -> BraidError:
+        return self.give_up(f"{_LEFT_OPEN}. {ONCE}") if self._pipeline.outcomes.are_final else BraidError(f"{_LEFT_OPEN}: call settle()")
 
     def _new_attempt(self, position: Position) -> Attempt:
         if self._doubted is not None:
             raise self._doubted.error or BraidError("resolve() was interrupted: call settle()")
         while self._unreported and self._unreported[0].ended and self._unreported[0].error is None:
             self._unreported.popleft()
-        position.told.discard(self._key)
-        meets = self.is_subgroup and self._last is None and not position.iteration
-        self._last = Attempt(self._round, label=self._next_label(position), iteration=position.iteration, meets=meets)
+        self._last = Attempt(self._round, label=self._next_label(position), iteration=position.iteration)
         self._unreported.append(self._last)
         return self._last
 
@@ -628,56 +578,29 @@ class Sync:
         """Raise an attempt's failure, once all that was started since has ended too."""
         if in_callback():
             self._wait_until(lambda: failed.ended or failed is self._open)
-            forbid_retry = functools.partial(setattr, self, "no_retry")
-            raise FailedInCallback(failed.error, functools.partial(self._report, failed), forbid_retry) from failed.error
+            give_up = functools.partial(setattr, self.position, "lost")
+            raise FailedInCallback(failed.error, functools.partial(self._report, failed), give_up) from failed.error
         self._callbacks().wait()
         if failed.round == self._round:
-            self._note_setback()
+            self._passes.clear()  # any backward pass that is still watched has failed too
             self._end_open()
             self._wait_for_end(self._last)
-            position = self.position
-            self._next_round(position)
-            if self._doubted is None:
-                self._recover()
-            if isinstance(failed.error, AbortedError) and (code := _compat.stack.unresumable_caller()):
-                raise self.give_up(f"a step has aborted inside {code}, which cannot be tried again", failed.error) from failed.error
-            is_unplaced = self.is_partial and self._counts_steps and not (position.is_named or position.has_settled or self.no_retry)
-            if is_unplaced and isinstance(failed.error, AbortedError):
-                raise self.give_up(_PART_OF_THE_WORLD, failed.error) from failed.error
-        if self.no_retry and isinstance(failed.error, StepError):
-            if self.is_partial and self._counts_steps:  # the other ranks have heard nothing
-                self.position.lost = self.no_retry
-            raise BraidError(f"{failed.error}; {self.no_retry}") from failed.error
+            self._next_round(self.position)
+            if self._pipeline.outcomes.are_final:
+                self.give_up(self.position.lost or f"a step has failed with {failed.error!r}")
+        if self.position.lost and isinstance(failed.error, StepError):
+            raise self.give_up(self.position.lost, failed.error) from failed.error
         raise failed.error
 
     @uninterrupted
-    def _note_setback(self) -> None:
-        """A step has failed, and with it any backward pass that is still watched."""
-        self._setback = Setback(True, min(self._passes, default=self._setback.spoilt_pass))
-        self._passes.clear()
-
-    def _recover(self) -> None:
-        """A failure may make the script begin its iteration again, so the models of this thread's other groups hear of it too."""
-        thread, setback = self._calling_thread(), self._setback
-        for sync in [sync for sync in list(_syncs) if sync is self or (setback.failed and sync._thread is thread)]:
-            if not sync.job.elastic:
-                sync.riders.clear()
-            for recoverer in list(sync.recoverers):
-                recoverer.recover(setback if sync is self else Setback(not self.is_partial, setback.spoilt_pass))
-        self._setback = Setback()
-
-    @uninterrupted
     def _next_round(self, position: Position) -> None:
-        first, *skipped = [attempt for attempt in self._unreported if attempt.error is not None]
+        first = next(attempt for attempt in self._unreported if attempt.error is not None)
         if isinstance(first.error, InDoubtError):
             self._doubted = first
         else:
             self._failures += 1
-        if first.of_forward and skipped:  # by chance, other ranks may have heard before they left that pass
-            self._setback = Setback(True, self._setback.spoilt_pass, spoilt_forward=True)
-        position.told.add(self._key)
         if self._counts_steps and not self.job.rejoin:  # a rank that has joined again finds its place by Job.commits
-            position.has_failed = (self._position or position).has_failed = True
+            position.stopped_by = (self._position or position).stopped_by = "a failed step"
         self._unreported.clear()
         self._withheld = None
         self._round += 1
@@ -704,7 +627,7 @@ class Sync:
         """One that finds a step open, or follows a pass that has yet to end, counts as such."""
         if self.has_model or self._open is not None or any(callback() for callback in list(self._passes.values())):
             return True
-        return in_backward() and any(recoverer.is_in_pass() for recoverer in list(self.recoverers))
+        return in_backward() and any(model.is_in_pass() for model in list(self.models))
 
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
@@ -750,7 +673,7 @@ class Sync:
             self._wait_until(work.is_decided)
             future.set_result(work.outputs)
         if wanted is not None and not is_done(wanted):
-            raise BraidError("the future's step has ended without it: call settle(), and try the step again")
+            raise BraidError("the future's step has ended without it")
 
     def _leave_pass(self, current: int) -> None:
         """The pass has run its nodes. Callbacks that were queued after this one have yet to run, and DDP's waits for the futures."""
@@ -801,8 +724,9 @@ class Sync:
     def _conclude_pass(self) -> None:
         """Wait until the pass's results are in place, and committed unless the caller will do that, or raise."""
         if len(self._passes) > 1:  # an earlier one never ended, and this one has joined its step
-            self.settle()
-            raise BraidError(f"{_LEFT_OPEN} before the next")
+            with suppress(JobLostError):
+                self.settle()
+            raise self._left_open()
         if self._open is not None and (launches := self._open.launches):
             want(launches)
             self._wait_until(lambda: not launches[0].launches.are_wanted())

@@ -16,8 +16,8 @@ from ...errors import BraidError
 from .._compat.fsdp import Unit
 from .._data import _collectives
 from .._data._collectives import Collective
+from .._data._staging import local
 from .._models._guard import digest
-from .._models._spoilt import local
 from .._models.fsdp import teams_of
 from ._fixed import Fixed
 from ._frozen import LEAVE, STEP, Freezes

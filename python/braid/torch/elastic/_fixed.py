@@ -10,8 +10,8 @@ from typing import Any
 import torch
 
 from ...errors import BraidError
+from .._data._staging import local
 from .._models._guard import digest
-from .._models._spoilt import local
 
 
 class _Canonical(pickle.Pickler):

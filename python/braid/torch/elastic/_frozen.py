@@ -7,8 +7,8 @@ from typing import Any
 
 import torch
 
+from .._data._staging import local
 from .._models._guard import digest
-from .._models._spoilt import local
 
 Tensor = torch.Tensor
 

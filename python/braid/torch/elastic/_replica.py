@@ -265,6 +265,6 @@ class Replica:
 
     def apply(self) -> None:
         """The sum counts."""
-        self._shards.sums.add(None)
+        self._shards.sums.add()
         for part in (*self._gradients, *self._buffers):
             part.apply()

@@ -67,7 +67,7 @@ class BackendRank:
         timeout = datetime.timedelta(seconds=work.PATIENCE)
         dist.init_process_group("braid", f"file://{meeting}/store", timeout, self.world, rank)
         self.model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(work.DDP_ELEMENTS, 1, bias=False))
-        self.commit, self.abort = braid.torch.commit, braid.torch.abort
+        self.commit = braid.torch.commit
         record("joined", commits=0)
 
     def start(self, iteration, tensors):
@@ -115,7 +115,8 @@ class Doubts(logging.Handler):
 def take_steps(rank, kind, record):
     iteration = rank.first
     while True:
-        nonce, spoil = random.getrandbits(32), random.random() < 0.003
+        nonce = random.getrandbits(32)
+        spoil = kind == "sync" and random.random() < 0.003  # an abort would lose the backend's job
         inputs = [torch.from_numpy(work.operand(kind, iteration, op, nonce)).to(t) for op, t in enumerate(dtypes(iteration))]
         stride = random.choice((1, 2))  # half are not contiguous
         tensors = [tensor.repeat_interleave(stride)[::stride] for tensor in inputs]

@@ -45,7 +45,7 @@ def overlaps_later_kernels():
 
 def puts_back_after_the_callers_kernels():
     tensor = torch.full((LARGE,), RANK + 1.0, device="cuda")
-    with torch.cuda.stream(torch.cuda.Stream()), contextlib.suppress(braid.AbortedError):
+    with torch.cuda.stream(torch.cuda.Stream()), contextlib.suppress(braid.JobLostError):
         torch.cuda.synchronize()
         braid.torch.begin()
         dist.all_reduce(tensor)
@@ -54,7 +54,6 @@ def puts_back_after_the_callers_kernels():
         braid.torch.abort("no") if RANK == 0 else braid.torch.commit()
     torch.cuda.synchronize()
     assert (tensor == RANK + 1).all()
-    braid.torch.iteration(0)
 
 
 def keeps_its_memory_from_the_callers_kernels():
@@ -95,8 +94,8 @@ is_direct = os.environ["SITE_SIZE"] == "1" or os.environ.get("BRAID_SITE_REDUCE"
 assert bool(_staging._pinned) == is_direct, "a GPU copies to shared memory, unless Gloo comes in between"
 waits_for_the_callers_stream()
 overlaps_later_kernels()
-puts_back_after_the_callers_kernels()
 keeps_its_memory_from_the_callers_kernels()
 passes_messages()
 dist.barrier()
+puts_back_after_the_callers_kernels()  # which loses the job
 dist.destroy_process_group()

@@ -1,7 +1,7 @@
 """What each rank of test_failing_loops.py runs: failing_loop_ranks.py FIRST_SEED COUNT STORE RANK WORLD.
 
-The loops are those of loops.py, with more calls in and between their passes. Any call or vote may fail, and
-the script does as docs/python-reference.md says. No error but AbortedError is allowed.
+The loops are those of loops.py, with more calls in and between their passes. Any vote may be in doubt, which is only a delay.
+In one more iteration any call or vote may fail. Every rank must then lose the job, with its weights as they were.
 """
 
 import collections
@@ -11,9 +11,10 @@ import os
 import random
 import sys
 
+import pytest
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote, doubt, new_iteration
+from faults import abort, abort_at_call, at_vote, doubt, new_iteration, new_world
 from launch import init_at_site
 from loops import Loop
 from torch.distributed.device_mesh import init_device_mesh
@@ -22,6 +23,7 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
+from braid.torch._models._guard import digest
 
 FIRST, COUNT, STORE, RANK, WORLD = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
 PER_SITE = WORLD // 3
@@ -66,22 +68,15 @@ class FailingLoop(Loop):
 
     def failure(self):
         """One, at a drawn rank and place, though there may be no such place."""
-        here, kind = self.draw.randrange(WORLD) == RANK, self.draw.choice(["call", "call", "vote", "doubt", "none"])
-        if kind == "call":
+        here = self.draw.randrange(WORLD) == RANK
+        if self.draw.random() < 0.7:
             return abort_at_call(self.draw.randint(1, self.draw.choice([3, 6 * self.passes])), here)
-        return at_vote(self.draw.randint(1, 2 * self.passes), abort if kind == "vote" else doubt, here and kind != "none")
+        return at_vote(self.draw.randint(1, 2 * self.passes), abort, here)
 
-    def until_done(self, name, work):
-        again = new_iteration()
-        with self.failure(), contextlib.suppress(braid.AbortedError):
-            return work()
-        seen[name] += 1
-        again()
-        with self.failure(), contextlib.suppress(braid.AbortedError):
-            return work()
-        seen[f"{name} again"] += 1
-        again()
-        return work()
+    def in_doubt(self, work):
+        new_iteration()
+        with at_vote(self.draw.randint(1, 2 * self.passes), doubt, self.draw.randrange(WORLD) == RANK):
+            work()
 
     def iterate(self, model, optimizer, iteration):
         def before_last():
@@ -113,7 +108,7 @@ class QueueingLoop(FailingLoop):
     """After each update it queues calls, which share steps. Each rank waits for them in an order of its own."""
 
     def after_update(self, iteration):
-        self.until_done("metrics", lambda: self._queue_metrics(iteration))
+        self.in_doubt(lambda: self._queue_metrics(iteration))
 
     def _queue_metrics(self, iteration):
         sums, copies = torch.arange(5.0) + iteration, torch.arange(3.0) + RANK
@@ -128,24 +123,35 @@ def train(loop, mesh):
     model = loop.prepare(mesh)
     optimizer = loop.new_optimizer(model)
     for iteration in range(loop.iterations):
-        loop.until_done("iterations", lambda: loop.iterate(model, optimizer, iteration))
+        loop.in_doubt(lambda: loop.iterate(model, optimizer, iteration))
         optimizer.step()
         loop.after_update(iteration)
         if loop.validates:
-            loop.until_done("validations", lambda: loop.validate(model, iteration))
-    return [(p.full_tensor() if loop.sharded else p).detach().cpu().contiguous() for p in optimizer.param_groups[0]["params"]]
+            loop.in_doubt(lambda: loop.validate(model, iteration))
+    parameters = optimizer.param_groups[0]["params"]
+    weights = [(p.full_tensor() if loop.sharded else p).detach().cpu().contiguous().clone() for p in parameters]
+    if loop.seed % 2:
+        before = [digest(parameter) for parameter in parameters]
+        # A neighbour that has left may be heard of first, in FSDP2's own calls.
+        with pytest.raises(RuntimeError if loop.sharded and PER_SITE > 1 else braid.JobLostError), loop.failure():
+            loop.iterate(model, optimizer, loop.iterations)
+            while True:
+                dist.barrier()
+        assert before == [digest(parameter) for parameter in parameters]
+        seen["lost"] += 1
+        new_world(STORE)
+    return weights
 
 
 def main():
     if DEVICE == "cuda":
         torch.cuda.set_device(0)
     init_at_site(STORE)
-    mesh = init_device_mesh(DEVICE, (3, PER_SITE), mesh_dim_names=("sites", "shards"))
     seeds = range(FIRST, FIRST + COUNT)
     for kind, seed in [*((FailingLoop, seed) for seed in seeds), *((QueueingLoop, seed) for seed in seeds if seed % 4 == 0)]:
         loop = kind(seed)
         try:
-            weights = train(loop, mesh)
+            weights = train(loop, init_device_mesh(DEVICE, (3, PER_SITE), mesh_dim_names=("sites", "shards")))
             alone = loop.alone([[(rank, rank // PER_SITE) for rank in range(WORLD)]] * loop.iterations)
             torch.testing.assert_close(weights, [p.detach() for p in alone.parameters()], atol=2e-4, rtol=2e-4)
         except BaseException:
@@ -153,7 +159,7 @@ def main():
             raise
         with open(f"{STORE}.{RANK}", "a") as hashes:
             print(seed, hashlib.sha256(b"".join(weight.numpy().tobytes() for weight in weights)).hexdigest(), file=hashes)
-    print(f"rank {RANK} of {WORLD}: {COUNT} failing loops from seed {FIRST} agree with one process; repeated: {dict(seen)}")
+    print(f"rank {RANK} of {WORLD}: {COUNT} failing loops from seed {FIRST} agree with one process; {dict(seen)}")
     dist.destroy_process_group()
 
 

@@ -1,13 +1,13 @@
 """Ways to have a step fail at an exact place in a rank's script."""
 
 import contextlib
-import functools
 import itertools
 import threading
 from unittest import mock
 
 import pytest
 import torch.distributed as dist
+from launch import init_at_site
 
 import braid
 from braid._mail import Mailbox
@@ -77,21 +77,26 @@ _names = itertools.count()
 
 
 def new_iteration():
-    """Begin one, as every rank must. Returns what begins it again."""
-    begin = functools.partial(braid.torch.iteration, ("new", next(_names)))
-    begin()
-    return begin
+    """Begin one, as every rank must."""
+    braid.torch.iteration(("new", next(_names)))
+
+
+def new_world(store):
+    dist.destroy_process_group()
+    init_at_site(store)
 
 
 @contextlib.contextmanager
-def failing_try():
-    """The block is a try that aborts. It is then begun again."""
-    again = new_iteration()
-    with pytest.raises(braid.AbortedError) as caught:
+def losing(store, match=None):
+    """The block must lose the job, for good. A new world follows it."""
+    with pytest.raises(braid.JobLostError, match=match) as caught:
         yield caught
-    again()
+    with pytest.raises(braid.JobLostError):
+        dist.barrier()
+    new_world(store)
 
 
 def forget_iterations():
     """The next case is a script that has named none, and has not called settle()."""
+    assert not dist.group.WORLD.sync.position.lost
     dist.group.WORLD.sync.position.__init__()

@@ -81,14 +81,8 @@ def check(model, seeds, factor=1, tolerance=1e-5):
         torch.testing.assert_close(got / factor, want, atol=tolerance, rtol=tolerance)
 
 
-def accumulates_and_retries(model, sync):
+def accumulates(model, sync):
     for seed in range(3):
-        if seed != 1:
-            sync.iteration((seed, "fails"))
-            if LAST:
-                spoil_next_step(sync)
-            with pytest.raises(braid.AbortedError):
-                backward(model, seed)
         sync.iteration(seed)
         before = sync.job.commits
         backward(model, seed)
@@ -107,7 +101,7 @@ def hsdp():
     mesh = new_mesh()
     model = sharded(mesh)
     sync = braid.torch.hsdp(model)
-    accumulates_and_retries(model, sync)
+    accumulates(model, sync)
 
     for hold_back in (model.set_requires_gradient_sync, model.set_requires_all_reduce):
         model.zero_grad()
@@ -135,11 +129,11 @@ def hsdp():
         check(model, (0, 1), tolerance=0.02)
     if DEVICE == "cuda":
         model = sharded(mesh, offload_policy=CPUOffloadPolicy())
-        accumulates_and_retries(model, braid.torch.hsdp(model))
+        accumulates(model, braid.torch.hsdp(model))
 
 
 def penalties():
-    """Autograd adds to the gradients before their sums set off, or while they travel. The last pass is then taken back."""
+    """Autograd adds to the gradients before their sums set off, or while they travel."""
     init()
     mesh = new_mesh()
     for options in [{}, *[{"offload_policy": CPUOffloadPolicy()}] * (DEVICE == "cuda")]:
@@ -152,10 +146,6 @@ def penalties():
                 model.set_requires_gradient_sync(seed > 0 or not holds)
                 terms = [lambda: sum(weight.to_local().sum() for weight in weights).to(DEVICE), lambda seed=seed: loss(model, seed)]
                 sum(term() for term in terms[:: 1 if is_early else -1]).backward()
-            with contextlib.suppress(braid.AbortedError):  # another rank may abort before this one's pass has ended
-                sync.begin()
-                backward(model, 3)
-                sync.abort("no")
             for weight in weights:
                 weight.grad.sub_(3)
             check(model, range(3))
@@ -181,7 +171,11 @@ def overlap():
 def gloo_world():
     dist.init_process_group("gloo", f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
     model = sharded(new_mesh())
-    accumulates_and_retries(model, braid.torch.hsdp(model))
+    accumulates(model, sync := braid.torch.hsdp(model))
+    if LAST:
+        spoil_next_step(sync)
+    with pytest.raises(braid.JobLostError):
+        backward(model, 0)
 
 
 def without_the_adapter():
@@ -193,9 +187,8 @@ def without_the_adapter():
     check(model, [0])
     if RANK >= WORLD - SHARDS:
         spoil_next_step(mesh.get_group("replicate").sync)
-    with pytest.raises(braid.BraidError, match="braid.torch.hsdp") as caught:
+    with pytest.raises(braid.JobLostError):
         backward(model, 1)
-    assert not isinstance(caught.value, braid.AbortedError), "a retry would mix up the shards' iterations"
 
 
 def misuse():

@@ -197,13 +197,14 @@ def a_call_may_give_up_sooner_than_its_group():
     init_at_site(STORE)
     world, tensor, began = dist.group.WORLD, own(), time.monotonic()
     eventually(lambda: RANK < 2 or has_happened("timeout").exists())
-    with pytest.raises(braid.AbortedError, match="west"):
+    with pytest.raises(braid.JobLostError, match="west.*longer timeout") if RANK < 2 else pytest.raises(braid.JobLostError):
         world.allreduce(tensor, timeout=timedelta(seconds=3)).wait()
     has_happened("timeout").touch()
     assert time.monotonic() - began < 60
-    time.sleep(4 * (RANK >= 2))  # the next call has the group's again
-    braid.torch.iteration(0)
-    dist.all_reduce(tensor)
+    dist.destroy_process_group()
+    init_at_site(STORE)
+    world = dist.group.WORLD
+    world.allreduce(tensor, timeout=timedelta(seconds=30)).wait()
     assert tensor.tolist() == [60, 64]
     if RANK:  # rank 1 waits for its neighbour, and the others for that site
         with pytest.raises((RuntimeError, braid.BraidError), match="east|Timed out"):

@@ -9,8 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
-from faults import failing_try
-from launch import init_at_site, spoil_next_step
+from launch import init_at_site
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import post_localSGD_hook
 from torch.distributed.device_mesh import init_device_mesh
@@ -92,33 +91,6 @@ def what_pytorch_lets_differ_may():
     for _ in range(3):
         backward(model)
         torch.optim.SGD(model.parameters(), lr=0.01).step()
-
-
-def accumulate(model, switch, inputs, spoil=False):
-    for x in inputs:
-        last = x == inputs[-1]
-        if switch != "no_sync":
-            getattr(model, switch)(last)
-        with model.no_sync() if switch == "no_sync" and not last else contextlib.nullcontext():
-            loss = model(torch.tensor([x])).sum()
-            if last and spoil and RANK == WORLD - 1:
-                spoil_next_step(dist.group.WORLD.sync)
-            loss.backward()
-
-
-def a_retry_after_accumulation_is_right_or_raises():
-    for switch in ("no_sync", "set_requires_gradient_sync", "set_requires_all_reduce"):
-        layer = nn.Linear(1, 2, bias=False)
-        model = DistributedDataParallel(layer) if switch == "no_sync" else with_hsdp(layer)
-        for set_to_none in (True, False, None):
-            with failing_try():
-                accumulate(model, switch, [1.0, 10.0, 100.0], spoil=True)
-            if set_to_none is not None:
-                model.zero_grad(set_to_none)
-                accumulate(model, switch, [1.0, 10.0, 100.0])
-                assert layer.weight.grad.max().item() == pytest.approx(111)
-        with pytest.raises(braid.BraidError, match="zero_grad"):
-            accumulate(model, switch, [100.0])
 
 
 def new_elastic(case, model, min_sites=2, timeout=100, **state):
@@ -204,7 +176,7 @@ def an_iteration_has_one_sum():
                     backward(model)
 
 
-FIXED = [a_different_start_stops_all, one_rank_that_drifts_stops_all, what_pytorch_lets_differ_may, a_retry_after_accumulation_is_right_or_raises]
+FIXED = [a_different_start_stops_all, one_rank_that_drifts_stops_all, what_pytorch_lets_differ_may]
 ELASTIC = [
     an_elastic_site_that_applies_its_own_way_stops_all,
     a_site_that_returns_different_stops_all,

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import contextlib
 import hashlib
 import os
 import sys
@@ -12,9 +11,8 @@ from pathlib import Path
 import like_cuda
 import torch
 import torch.distributed as dist
-from faults import new_iteration
 from faults import abort_at_call
-from launch import init_at_site, spoil_next_step
+from launch import init_at_site
 from loops import Loop
 from torch.distributed.device_mesh import init_device_mesh
 
@@ -34,20 +32,13 @@ seen = collections.Counter()
 
 
 def train_fixed(loop, mesh):
-    """An iteration that aborts is done again as docs/python-reference.md says."""
     model = loop.wrap(loop.new_model(SITE).to(DEVICE), mesh)
-    sync = braid.torch.hsdp(model) if loop.sharded else dist.group.WORLD.sync
+    if loop.sharded:
+        braid.torch.hsdp(model)
     optimizer = loop.new_optimizer(model)
     if loop.barrier_first:
         dist.barrier()
     for iteration in range(loop.iterations):
-        if iteration == loop.abort_at:
-            again = new_iteration()
-            with contextlib.suppress(braid.AbortedError):
-                loop.gradients(model, optimizer, iteration, RANK, SITE, lambda: RANK == loop.victim * PER_SITE and spoil_next_step(sync))
-                raise SystemExit("the spoilt step committed")
-            seen["aborts"] += 1
-            again()
         loop.gradients(model, optimizer, iteration, RANK, SITE)
         optimizer.step()
     return model, [SITES] * loop.iterations
@@ -110,8 +101,8 @@ def check(loop, model, history):
     pairs = list(zip(model.parameters(), alone.parameters(), strict=True))
     buffers = list(zip(model.buffers(), alone.buffers(), strict=True))
     pairs += buffers if loop.elastic else []
-    # In a fixed job each rank has buffers of its own, and an aborted iteration leaves its mark on them, as on Gloo.
-    for got, want in pairs + (buffers if RANK == 0 and loop.abort_at is None and not loop.elastic else []):
+    # In a fixed job each rank has buffers of its own, as on Gloo.
+    for got, want in pairs + (buffers if RANK == 0 and not loop.elastic else []):
         torch.testing.assert_close(whole(got), want.detach(), atol=2e-4, rtol=2e-4)
     with open(f"{STORE}.{RANK}", "a") as hashes:
         print(loop.seed, hashlib.sha256(b"".join(whole(got).numpy().tobytes() for got, _ in pairs)).hexdigest(), file=hashes)

@@ -12,9 +12,10 @@ import warnings
 from pathlib import Path
 from unittest import mock
 
+import pytest
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote, doubt, failing_try, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, doubt, forget_iterations, new_world
 from launch import init_at_site
 from signals import Signalled, signal_at_line
 from torch import nn
@@ -95,39 +96,42 @@ def check(model, batches):
             torch.testing.assert_close(got.grad, want.grad)
 
 
-def failure(draw):
-    here, kind, nth = draw.randrange(WORLD) == RANK, draw.choice(["call", "call", "vote", "doubt"]), draw.randint(1, 7)
-    return abort_at_call(nth, here) if kind == "call" else at_vote(1, abort if kind == "vote" else doubt, here)
+def in_doubt(draw):
+    return at_vote(1, doubt, draw.randrange(WORLD) == RANK)
 
 
-def until_done(work, first_try):
-    """Returns how many tries it took."""
-    again = new_iteration()
-    for tries in itertools.count(1):
-        try:
-            with first_try if tries == 1 else contextlib.nullcontext():
-                work()
-            dist.barrier()
-            return tries
-        except (braid.AbortedError, Signalled):
-            again()
+@contextlib.contextmanager
+def losing():
+    """The site's ranks may have launched different numbers by then. A neighbour that has left may be heard of first."""
+    global mesh
+    before = len(launches)
+    with pytest.raises(RuntimeError):
+        yield
+        dist.barrier()
+    with pytest.raises(RuntimeError):
+        dist.barrier()
+    del launches[before:]
+    new_world(STORE)
+    mesh = new_mesh()
 
 
-def gradients_are_right_under_aborts_and_delays():
-    draw, retried = random.Random(0), 0
+def new_mesh():
+    return init_device_mesh(DEVICE, (WORLD // 2, 2), mesh_dim_names=("copies", "shards"))
+
+
+def gradients_are_right_under_doubts_and_delays():
+    draw = random.Random(0)
     for kind in ("copies", "views", "hook", "hsdp"):
         model = wrapped(kind)
         for batches in [[0], [1, 2], [3], [4], [5, 6]]:
-
-            def iterate(model=model, batches=batches):
-                model.zero_grad()
+            model.zero_grad()
+            with expect_launches(kind != "hsdp" or SITE_SIZE > 2), in_doubt(draw):
                 for batch in batches:
                     loss(model, batch).backward()
-
-            with expect_launches(kind != "hsdp" or SITE_SIZE > 2):
-                retried += until_done(iterate, failure(draw)) > 1
             check(model, batches)
-    assert retried >= 5
+        here = draw.randrange(WORLD) == RANK
+        with losing(), abort_at_call(draw.randint(1, 4), here):
+            loss(model, 7).backward()
 
 
 def a_step_may_hold_two_passes_and_calls_on_their_gradients():
@@ -149,13 +153,10 @@ def two_groups_share_a_pass():
     models = wrapped("views"), wrapped("copies", dist.new_group()), wrapped("hsdp")
     draw = random.Random(1)
     for batch in range(4):
-
-        def iterate(batch=batch):
-            for model in models:
-                model.zero_grad()
+        for model in models:
+            model.zero_grad()
+        with in_doubt(draw):
             sum(loss(model, batch) for model in models).backward()
-
-        until_done(iterate, failure(draw) if batch else contextlib.nullcontext())
         for model in models:
             check(model, [batch])
 
@@ -200,9 +201,8 @@ def mine(*shape, dtype=torch.float32):
 
 def a_blocking_call_writes_only_what_has_committed():
     with mock.patch.object(_collectives, "_PART_BYTES", 400):
-        for tensor, here in itertools.product([mine(1), mine(7), mine(333), mine(30, 11).t()], (RANK == 0, RANK == WORLD - 1)):
-            tensor.fill_(RANK + 1)
-            with at_vote(1, abort, here), failing_try():
+        for tensor, here in zip([mine(1), mine(7), mine(333), mine(30, 11).t()], (RANK == 0, RANK == WORLD - 1) * 2):
+            with losing(), at_vote(1, abort, here):
                 dist.all_reduce(tensor)
             assert (tensor == RANK + 1).all()
             with expect_launches():
@@ -217,8 +217,9 @@ def a_neighbour_may_make_the_call_asynchronous():
 
 
 def neighbours_that_differ_launch_nothing():
-    with expect_launches(False), failing_try():
-        dist.all_reduce(mine(8 + RANK % 2))
+    with losing(), expect_launches(False):
+        with pytest.raises(braid.JobLostError):
+            dist.all_reduce(mine(8 + RANK % 2))
     dist.all_reduce(tensor := mine(8))
     assert (tensor == TOTAL).all()
 
@@ -238,16 +239,22 @@ def sums_are_rounded_once_and_averages_are_finite():
 
 def a_signal_may_come_at_any_line():
     """At one rank, whose neighbours have launched what it has not."""
-    retried = 0
+    signals = 0
     for number, line in enumerate(range(1, 400, 9)):
-        tensor = mine(5)
-
-        def call(tensor=tensor):
-            dist.all_reduce(tensor.fill_(RANK + 1))
-
-        retried += until_done(call, signal_at_line(line) if number % WORLD == RANK else contextlib.nullcontext()) > 1
+        tensor, before = mine(5), braid.torch.settle()
+        braid.torch.iteration(number)
+        try:
+            with signal_at_line(line) if number % WORLD == RANK else contextlib.nullcontext():
+                dist.all_reduce(tensor)
+        except Signalled:
+            signals += 1
+            has_committed = braid.torch.settle() > before
+            dist.group.WORLD.sync.position.iteration = ""  # so that it may make the call, if it had not begun to
+            braid.torch.iteration(number)
+            if not has_committed:
+                dist.all_reduce(tensor)
         assert (tensor == TOTAL).all()
-    assert retried > 10
+    assert signals > 1
 
 
 def spy(owner, name):
@@ -279,7 +286,7 @@ def main():
     record("reduce_scatter")
     record("all_gather")
     init_at_site(STORE)
-    mesh = init_device_mesh(DEVICE, (WORLD // 2, 2), mesh_dim_names=("copies", "shards"))
+    mesh = new_mesh()
     for case in CASES.split(","):
         globals()[case]()
         forget_iterations()

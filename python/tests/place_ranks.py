@@ -8,7 +8,6 @@ import sys
 import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -17,7 +16,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, failing_try, forget_iterations, new_iteration
+from faults import abort, at_vote, forget_iterations, losing, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -30,7 +29,7 @@ import braid
 import braid.torch
 from braid.torch import _compat
 from braid.torch._data import _site
-from braid.torch._models import _guard, _read, fsdp
+from braid.torch._models import _guard, _read
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -72,100 +71,6 @@ def check(optimizer, iterations, passes):
 # Places.
 
 
-def train_with_a_signal(kind, ways):
-    """It reaches the last rank between the two passes of every iteration but the first."""
-    model, other = wrap(network(), kind), torch.optim.SGD([torch.ones(1)])
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-    clear = model.zero_grad if "gathered" in ways else lambda: optimizer.zero_grad("zeros" not in ways)
-    iterations = 5 if "often" in ways else 2
-
-    def iterate(iteration, signalled):
-        for i in range(2):
-            if i and signalled:
-                raise Preempted
-            if i == 0 and not {"late", "first"} & ways:
-                clear()
-            if "count" in ways:
-                dist.all_reduce(count := torch.tensor([i]))
-                assert count == WORLD * i
-            if "held" in ways:
-                model.set_requires_all_reduce(i == 1)
-                model.set_reshard_after_backward(i == 1 or "gathered" not in ways)
-            value = loss(model, 2 * iteration + i)
-            if i == 0 and "late" in ways:
-                clear()
-            value.backward()
-            if "other" in ways:
-                other.step()
-
-    for iteration in range(iterations):
-        again = new_iteration()
-        for tries in itertools.count():
-            try:
-                iterate(iteration, LAST and iteration > 0 and tries == 0)
-                break
-            except (Preempted, braid.AbortedError):
-                if "first" in ways:
-                    clear()
-                if "in hand" in ways:
-                    braid.torch.settle()
-            braid.torch.settle()
-            again()
-        optimizer.step()
-        if "first" in ways:
-            clear()
-    check(optimizer, iterations, 2)
-
-
-def a_rank_that_begins_again_takes_all_back():
-    for kind, way in itertools.product(("ddp", "hsdp", "fsdp"), ("first", "late zeros other", "count")):
-        train_with_a_signal(kind, set(way.split()))
-    train_with_a_signal("ddp", {"often"})
-    train_with_a_signal("ddp", {"often", "count"})
-    for kind in ("ddp", "hsdp"):
-        train_with_a_signal(kind, {"count", "late", "in hand"})
-
-
-def a_step_that_one_rank_repeats_is_never_summed():
-    """Wherever the signal comes, whether settle() is in the handler or after it, and whether the gradients are still there."""
-
-    def count(number):
-        dist.all_reduce(total := torch.tensor([number]), group=group)
-        assert total == WORLD * number
-
-    def cleared_pass(number):
-        model.zero_grad()
-        model(torch.full((4,), float(number))).sum().backward()
-        alone = network()
-        alone(torch.full((4,), float(number))).sum().backward()
-        got = optimizer.param_groups[0]["params"][0].grad
-        torch.testing.assert_close(got.to_local() if kind == "hsdp" else got, alone[0].weight.grad)
-
-    def clear(number):
-        model.zero_grad()
-
-    iterations = [[count, count, cleared_pass], [count, cleared_pass, count], [count, cleared_pass, clear, count], [cleared_pass, cleared_pass]]
-    for kind, group in [("ddp", None), ("hsdp", dist.new_group())]:
-        model = wrap(network(), kind)
-        optimizer = torch.optim.SGD(model.parameters(), lr=0)
-        for parts, in_hand in itertools.product(iterations, (False, True) if group is None else (False,)):
-            signalled, again = LAST, new_iteration()
-            while True:
-                try:
-                    for number, part in enumerate(parts):
-                        if signalled and number == (1 if parts[1] is count else len(parts) - 1):
-                            raise Preempted
-                        part(number)
-                    break
-                except (Preempted, braid.AbortedError):
-                    signalled = False
-                    if in_hand:
-                        braid.torch.settle()
-                braid.torch.settle()
-                again()
-            optimizer.step()
-
-
 def a_signal_during_the_last_commit_leaves_the_update():
     model = wrap(network(), "ddp")
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
@@ -177,16 +82,8 @@ def a_signal_during_the_last_commit_leaves_the_update():
                 loss(model, iteration).backward()
         except Preempted:
             braid.torch.settle()
-        except braid.AbortedError:
-            optimizer.zero_grad()
-            loss(model, iteration).backward()
         optimizer.step()
     check(optimizer, 2, 1)
-
-
-def held_passes_count_once_whoever_clears_them():
-    for way in ("other", "gathered"):
-        train_with_a_signal("hsdp", {"held", "first", way})
 
 
 def a_rank_that_repeats_a_committed_iteration_is_found():
@@ -230,153 +127,20 @@ def reentrant_checkpoints_are_right():
         model.forward = lambda x: model[2](checkpoint(model[1], checkpoint(model[0], x.requires_grad_(), use_reentrant=True), use_reentrant=True))
         optimizer = torch.optim.SGD(wrap(model, kind).parameters(), lr=0.1)
         for iteration in range(2):
-            with abort_at_call(2, LAST), failing_try():
-                loss(model, iteration).backward()
             optimizer.zero_grad()
             loss(model, iteration).backward()
             optimizer.step()
         check(optimizer, 2, 1)
 
 
-def a_shard_that_never_moves_is_retried():
-    torch.manual_seed(0)
-    model = fully_shard(nn.Embedding(WORLD, 4), mesh=meshes["fsdp"])
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-    for _ in range(2):
-        with at_vote(1, abort, LAST), failing_try():
-            dist.barrier()
-        optimizer.zero_grad(set_to_none=False)
-        for _ in range(2):
-            model(torch.tensor([0])).sum().backward()
-        optimizer.step()
-
-
-def a_first_gather_by_hand_is_retried():
+def a_first_gather_may_be_by_hand():
     model = wrap(network(), "fsdp")
-    with abort_at_call(1, LAST), failing_try():
-        model.unshard(async_op=True).wait()
     model.unshard(async_op=True).wait()
     model.reshard()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     loss(model, 0).backward()
     optimizer.step()
     check(optimizer, 1, 1)
-
-
-def a_signal_inside_fsdp_is_retried():
-    """Between two parameters of a unit that is being gathered, and in the stand-in for the all-reduce."""
-    from torch.distributed.fsdp._fully_shard._fsdp_param import FSDPParam
-
-    for owner, name in [(FSDPParam, "to_unsharded"), (fsdp._NoAllReduce, "allreduce")]:
-        model, method, calls = wrap(network(), "hsdp"), getattr(owner, name), itertools.count()
-        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-
-        def interrupted(*args):
-            if next(calls) == 1:
-                raise Preempted
-            return method(*args)
-
-        again = new_iteration()
-        with mock.patch.object(owner, name, interrupted), pytest.raises(Preempted):
-            loss(model, 0).backward()
-        braid.torch.settle()
-        again()
-        optimizer.zero_grad()
-        loss(model, 0).backward()
-        optimizer.step()
-        check(optimizer, 1, 1)
-
-
-def a_signal_sends_back_every_group_of_a_pass():
-    groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
-    whole = network()
-    model = nn.Sequential(*(DistributedDataParallel(part, process_group=group) for part, group in zip((whole[:1], whole[1:]), groups)))
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-    for iteration in range(3):
-        again = new_iteration()
-        try:
-            value = loss(model, iteration)
-            if LAST and iteration == 2:
-                raise Preempted
-            value.backward()
-        except (Preempted, braid.AbortedError):
-            for group in groups:
-                braid.torch.settle(group)
-            again()
-            optimizer.zero_grad()
-            loss(model, iteration).backward()
-        optimizer.step()
-        optimizer.zero_grad()
-    check(optimizer, 3, 1)
-
-
-def a_signal_sends_back_whichever_group_the_others_are_in():
-    """The last rank is in one part of the world, and not in the other. In two iterations a signal also reaches the first as it goes back."""
-
-    def recover(sync):
-        if RANK == 0 and next(recoveries) == iteration - 2 < 2:
-            raise Preempted
-        usual(sync)
-
-    usual = braid.torch.Sync._recover
-    members = [range(WORLD), [0, WORLD - 1], range(WORLD - 1)]
-    groups, model = [dist.new_group(list(ranks)) for ranks in members], wrap(network(), "ddp")
-    optimizer, calls = torch.optim.SGD(model.parameters(), lr=0.1), [0, 0, 1, 1, 2, 2]
-    for iteration in range(len(calls)):
-        signalled, recoveries = LAST, itertools.count()
-        while True:
-            try:
-                braid.torch.iteration(iteration)
-                optimizer.zero_grad()
-                value = loss(model, iteration)
-                for number, which in enumerate(calls):
-                    if signalled and number == iteration:
-                        raise Preempted
-                    if RANK in members[which]:
-                        with mock.patch.object(braid.torch.Sync, "_recover", recover):
-                            dist.all_reduce(total := torch.tensor([number]), group=groups[which])
-                        assert total == number * len(members[which])
-                value.backward()
-                break
-            except Preempted:
-                signalled = False
-                braid.torch.settle()
-                if iteration % 2:
-                    braid.torch.settle(groups[0])
-            except braid.AbortedError:
-                pass
-        optimizer.step()
-    check(optimizer, len(calls), 1)
-    for group in groups:
-        dist.destroy_process_group(group)
-
-
-def ddp_that_is_not_wrapped_anew_is_right_or_raises():
-    def interrupt(gradient):
-        raise Preempted
-
-    for layer, unused in itertools.product((0, 2), (False, True)):
-        group = dist.new_group()
-        model = DistributedDataParallel(network(), process_group=group, find_unused_parameters=unused, bucket_cap_mb=0.00005)
-        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-        for _ in range(2):
-            loss(model, 0).backward()
-        again = new_iteration()
-        hook = model.module[layer].weight.register_hook(interrupt if LAST else lambda gradient: None)
-        with pytest.raises(Preempted if LAST else braid.AbortedError):
-            loss(model, 0).backward()
-        hook.remove()
-        braid.torch.settle(group)
-        again()
-        optimizer.zero_grad()
-        try:
-            loss(model, 0).backward()
-        except RuntimeError as error:
-            assert "reduction" in str(error) or isinstance(error, braid.BraidError)
-            dist.destroy_process_group(group)
-            continue
-        optimizer.step()
-        check(optimizer, 1, 1)
 
 
 # The guard.
@@ -646,14 +410,12 @@ def a_failure_reaches_whoever_polls_or_chains():
     for nth, end in [(1, poll), (1, torch.futures.Future.wait), (2, poll)]:
         new_iteration()
         later = ones()
-        with at_vote(nth, abort, LAST), pytest.raises(braid.AbortedError):
+        with at_vote(nth, abort, LAST), losing(STORE):
             future = with_the_last_rank_held_back(lambda: dist.all_reduce(ones(), async_op=True).get_future())
             if nth == 2:
                 future = future.then(lambda done: dist.all_reduce(ones()))
                 dist.all_reduce(later, async_op=True)
             end(future)
-        braid.torch.settle()
-        new_iteration()
         assert later == 1, "a call after one that failed is not taken"
         dist.all_reduce(later)
 
@@ -709,25 +471,23 @@ def a_callbacks_message_is_not_overtaken_in_silence():
         with_the_last_rank_held_back(start).wait()
 
 
-def a_callback_does_not_spoil_a_retry():
-    """It hears of the failure. If it does not look, it may have worked on what was put back."""
-    for add, looks in itertools.product(("then", "add_done_callback"), (True, False)):
-        new_iteration()
-        total, group, ran = ones(), dist.new_group(), threading.Event()
+def a_callback_hears_of_a_failure():
+    for add in ("then", "add_done_callback"):
+        total, ran = ones(), threading.Event()
 
         def callback(done):
             ran.set()
-            (done.value()[0] if looks else total).div_(WORLD)
+            done.value()[0].div_(WORLD)
 
         def start():
-            future = dist.all_reduce(total, group=group, async_op=True).get_future()
+            future = dist.all_reduce(total, async_op=True).get_future()
             if RANK == 0:
                 getattr(future, add)(callback)
             return future
 
-        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
+        with at_vote(1, abort, LAST), losing(STORE):
             with_the_last_rank_held_back(start).wait()
-        assert isinstance(caught.value, braid.AbortedError) == (looks or RANK > 0) == (total == 1) and ran.is_set() == (RANK == 0)
+        assert total == 1 and ran.is_set() == (RANK == 0)
 
 
 def futures_can_be_collected_or_polled_in_a_pass():

@@ -1,4 +1,6 @@
-"""What each rank of test_programs.py runs: drawn programs, with aborts and signals, retried as docs/python.md says.
+"""What each rank of test_programs.py runs: drawn programs, with aborts and signals.
+
+The world's Sync is left to raise AbortedError, as one that a script makes does, so that every kind of call is put back and repeated.
 
     program_ranks.py FIRST_SEED COUNT STORE RANK WORLD
 """
@@ -140,6 +142,7 @@ def pass_messages(seed):
 
 def main():
     warnings.simplefilter("ignore", FutureWarning)  # PyTorch is renaming some of the calls
+    braid.torch.BraidProcessGroup._choose_failures = lambda group, sync: None
     timeout = timedelta(minutes=2)
     dist.init_process_group("braid", f"file://{STORE}", timeout, WORLD, RANK)
     gloo = dist.new_group(backend="gloo", timeout=timeout)

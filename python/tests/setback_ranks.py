@@ -3,13 +3,10 @@
 import contextlib
 import itertools
 import json
-import os
 import sys
 import threading
 import time
 import warnings
-from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -17,8 +14,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
-import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
+from faults import abort, at_vote, forget_iterations, losing, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook, fp16_compress_hook
@@ -27,15 +23,9 @@ from torch.nn.parallel import DistributedDataParallel
 import braid
 import braid.torch
 from braid.torch._models import _read
-from braid.torch._steps import _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
-MOST_TRIES = 6
-
-
-class Preempted(Exception):
-    pass
 
 
 def network():
@@ -52,20 +42,6 @@ def loss(model, batch, rank=RANK):
 def count(number, group=None):
     dist.all_reduce(total := torch.tensor([number]), group=group)
     assert total == dist.get_world_size(group) * number
-
-
-def until_done(work, settle=braid.torch.settle):
-    again = new_iteration()
-    for tries in range(MOST_TRIES):
-        try:
-            if tries:
-                again()
-            return work(tries)
-        except Preempted:
-            settle()
-        except braid.AbortedError:
-            pass
-    pytest.fail("the retries do not end")
 
 
 class Training:
@@ -92,57 +68,17 @@ class Training:
         for optimizer in self.optimizers:
             optimizer.step()
 
-    def iterate(self, work=None, settle=braid.torch.settle):
-        until_done(work or (lambda tries: self.gradients()), settle)
+    def iterate(self, **hooks):
+        new_iteration()
+        self.gradients(**hooks)
         self.update()
 
 
-def signal_if(condition):
-    if condition:
-        raise Preempted
-
-
-@contextlib.contextmanager
-def timing_out(group, here):
-    """This rank's steps there end soon. All others wait for as long as it takes."""
-    job = (group or dist.group.WORLD).sync.job
-    with mock.patch.object(job, "timeout", 0.3) if here else contextlib.nullcontext():
-        yield
-
-
-def leave_together():
-    """The job is over."""
-    Path(f"{STORE}-done-{RANK}").touch()
-    while not all(Path(f"{STORE}-done-{rank}").exists() for rank in range(WORLD)):
-        time.sleep(0.05)
-    os._exit(0)
-
-
-# DDP's buckets.
-
-
-def a_signal_before_the_first_backward_pass_is_retried():
-    for who, options in [(0, {}), (WORLD - 1, {"passes": 2}), (0, {"gradient_as_bucket_view": True, "bucket_cap_mb": 0.00005})]:
-        training = Training(**options)
-        training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(RANK == who and tries < 2)))
-        for _ in range(2):
-            training.iterate()
-
-
-def a_signal_in_the_first_iterations_of_a_static_graph_is_retried():
-    for signalled, unused in itertools.product((0, 1), (False, True)):
-        training = Training(static_graph=True, find_unused_parameters=unused, broadcast_buffers=False)
-        for iteration in range(4):
-            training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (signalled, 0))))
-
-
 def a_static_graph_may_accumulate_from_its_second_iteration():
-    """PyTorch cannot make its first pass under no_sync(), so one that has committed must not be forgotten."""
     training = Training(static_graph=True)
     training.iterate()
     training.passes, training.holds_back = 2, True
-    with at_vote(2, abort, LAST):
-        training.iterate()
+    training.iterate()
     training.iterate()
 
 
@@ -150,12 +86,12 @@ def a_static_graph_may_be_frozen_in_part_after_it_is_wrapped():
     training = Training(static_graph=True, broadcast_buffers=False)
     for model in (training.model.module, training.alone):
         model[0].requires_grad_(False)
-    training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))
+    training.iterate()
 
 
-def a_static_graph_with_unused_parameters_is_right_after_an_abort():
+def a_static_graph_with_unused_parameters_is_right():
     """Only the first rank uses the second layer, and none the third."""
-    for failing, unused in itertools.product((0, 1), (False, True)):
+    for unused in (False, True):
         torch.manual_seed(0)
         layers = nn.ModuleList(nn.Linear(4, 4) for _ in range(3))
         layers.forward = lambda x: layers[0](x).sum() + (layers[1](x).sum() if RANK == 0 else 0)
@@ -163,163 +99,10 @@ def a_static_graph_with_unused_parameters_is_right_after_an_abort():
         hooked = []
         model.register_comm_hook(None, lambda state, bucket: hooked.append(iteration) or allreduce_hook(state, bucket))
         for iteration in range(4):
-            with abort_at_call(1, LAST and iteration == failing):
-                until_done(lambda tries: (model.zero_grad(), model(torch.ones(4)).backward()))
+            model.zero_grad()
+            model(torch.ones(4)).backward()
             torch.testing.assert_close(layers[1].bias.grad, torch.full((4,), 1 / WORLD))
             assert layers[2].bias.grad is None and iteration in hooked
-
-
-@contextlib.contextmanager
-def signal_in_wait(nth, here):
-    """The call has been started, and runs its course."""
-    wait, waits = _work.Work.wait, itertools.count(1)
-
-    def cut(work, *args):
-        signal_if(here and next(waits) == nth)
-        return wait(work, *args)
-
-    with mock.patch.object(_work.Work, "wait", cut):
-        yield
-
-
-def a_signal_while_the_buckets_are_reordered_is_retried():
-    """The one bucket has the same size in either order."""
-    for nth, who, holds_back in itertools.product((2, 1), (0, WORLD - 1), (True, False)):
-        training = Training(2 if holds_back else 1, holds_back)
-        training.iterate()
-        with signal_in_wait(nth, RANK == who):
-            training.iterate()
-        training.iterate()
-
-
-def buckets_in_different_orders_are_never_summed():
-    """The broadcasts are provisional, and only the last rank is without their results when the step aborts."""
-    group = dist.new_group()
-    training = Training(2, True, process_group=group)
-    training.iterate()
-
-    def in_one_step(tries):
-        braid.torch.begin(group)
-        with signal_in_wait(2, LAST and tries == 0):
-            try:
-                loss(training.model, 0)
-            except Preempted:
-                dist.recv(torch.ones(1), 0)
-                raise
-        dist.send(torch.ones(1), WORLD - 1) if RANK == 0 else None
-        braid.torch.commit(group)
-
-    again = new_iteration()
-    with pytest.raises((Preempted, braid.AbortedError)):
-        in_one_step(0)
-    braid.torch.settle(group)
-    again()
-    with contextlib.suppress(braid.JobLostError):
-        training.iterate()
-
-
-def one_rank_may_fail_in_its_own_validation():
-    """Its broadcast is the one with which the others begin their next iteration. So is any that reorders the buckets."""
-
-    def validate_and_train(tries):
-        with abort_at_call(nth, RANK == 0 and tries == 0), torch.no_grad():
-            if RANK == 0:
-                loss(training.model, 0)
-        training.gradients()
-
-    for failing in ([1, 1, 1], [1, 2, 3], [1, 3, 2]):
-        training = Training(2, True)
-        for _ in range(2):
-            training.iterate()
-        for nth in failing:
-            training.iterate(validate_and_train)
-
-
-# Several groups.
-
-
-def a_signal_that_ends_a_timed_out_stall_sends_back_every_group():
-    groups = [dist.new_group(), None, dist.new_group([0, WORLD - 1])]
-    training = Training()
-    training.iterate()
-    for stalled, timeouts in [(0, 1), (1, 1), (2, 1), (0, 2)]:
-
-        def iterate(tries):
-            if RANK == 0 and tries == timeouts:
-                dist.send(torch.ones(1), WORLD - 1)
-            for number, group in enumerate(groups):
-                if LAST and number == stalled and tries == 0:
-                    dist.recv(torch.ones(1), 0)
-                    raise Preempted
-                if number < 2 or RANK in (0, WORLD - 1):
-                    with timing_out(group, RANK == 0 and number == stalled and tries < timeouts):
-                        count(number, group)
-            training.gradients()
-
-        training.iterate(iterate)
-    for group in filter(None, groups):
-        dist.destroy_process_group(group)
-
-
-def settle_finds_a_model_on_any_group():
-    """Between two passes, after each of which every rank has made a call on the world."""
-    second, part = dist.new_group(), dist.new_group([0, WORLD - 1])
-    for own, settled, calls in [(second, None, [0]), (second, None, [0, 1]), (None, second, [0]), (None, part, [0, 1])]:
-        training = Training(2, process_group=own)
-
-        def before_forward(i, tries):
-            signal_if(LAST and i == 1 and tries == 0)
-            if i in calls:
-                count(i, second if own is None else None)
-
-        for _ in range(2):
-            training.iterate(lambda tries: training.gradients(lambda i: before_forward(i, tries)), lambda: braid.torch.settle(settled))
-    for group in (second, part):
-        dist.destroy_process_group(group)
-
-
-def a_late_settle_beside_a_model_on_a_second_group_is_retried():
-    """The last rank's next call is on the world, while the others wait on the model's group."""
-    training = Training(2, process_group=dist.new_group())
-
-    def iterate(tries):
-        count(0)
-        with contextlib.suppress(Preempted):
-            return training.gradients(lambda i: signal_if(LAST and i == 1 and tries == 0))
-        braid.torch.settle()
-        raise Preempted
-
-    training.iterate(iterate, lambda: None)
-
-
-def a_settle_after_the_name_beside_a_second_group():
-    """The last rank would time out on the world, and the first on the model's group, in every try."""
-    second = dist.new_group()
-    training = Training(2, process_group=second)
-
-    def before_forward(i, tries):
-        signal_if(LAST and i == 1 and tries == 0)
-        second.sync.job.timeout = 1 if RANK == 0 and (i or tries) else 120
-
-    def iterate(tries):
-        if LAST and tries == 1:
-            braid.torch.settle()
-        with timing_out(None, LAST and tries == 1):
-            count(0)
-        training.gradients(lambda i: before_forward(i, tries))
-
-    with pytest.raises(braid.JobLostError, match="followed settle" if LAST else None):
-        training.iterate(iterate, lambda: None)
-    leave_together()
-
-
-def an_optimizer_of_one_ranks_own_ends_no_retry():
-    training, own = Training(broadcast_buffers=False), torch.optim.SGD([torch.ones(1)])
-    for iteration in range(4):
-        training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (3, 0))))
-        count(iteration)
-        if RANK == 0:
-            own.step()
 
 
 def a_signal_after_an_update_by_hand_stops_nobody():
@@ -327,183 +110,10 @@ def a_signal_after_an_update_by_hand_stops_nobody():
     training.gradients()
     for parameter in training.model.parameters():
         parameter.data.sub_(parameter.grad)
-    try:
-        signal_if(LAST)
-    except Preempted:
+    if LAST:
         braid.torch.settle()
     new_iteration()
     dist.barrier()
-
-
-def signal_beside_a_first_call(start, patience=2):
-    """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
-    group, training = dist.new_group(timeout=timedelta(seconds=30)), Training()
-    training.iterate()
-    has_called, futures, begin = threading.Event(), [], braid.torch.Sync.start
-
-    def noted(sync, *args, **kwargs):
-        try:
-            return begin(sync, *args, **kwargs)
-        finally:
-            if threading.current_thread() is not threading.main_thread():
-                has_called.set()
-
-    def iterate(tries):
-        if tries == LAST:
-            futures.append(start(group))
-        if not LAST and tries == 0:
-            has_called.wait(patience)  # in vain, if it must first meet the last rank's thread
-        training.gradients(before_backward=lambda i: count(1) or signal_if(LAST and tries == 0))
-
-    with mock.patch.object(braid.torch.Sync, "start", noted):
-        training.iterate(iterate)
-    training.iterate()
-    return group, futures[0]
-
-
-def a_signal_spares_the_first_async_save():
-    group, saved = signal_beside_a_first_call(lambda group: dcp.async_save({"x": torch.ones(1)}, checkpoint_id=f"{STORE}-saved", process_group=group))
-    saved.result()
-    dist.destroy_process_group(group)
-
-
-def a_signal_spares_the_first_call_of_any_thread():
-    with ThreadPoolExecutor() as pool:
-        signal_beside_a_first_call(lambda group: pool.submit(count, 1, group), None)[1].result()
-
-
-# No pass of all the ranks. Those that end the job come last in their process.
-
-
-def a_signal_among_gradients_that_are_averaged_by_hand_is_retried():
-    part = dist.new_group([0, WORLD - 1])
-    optimizer = torch.optim.SGD(network().parameters())
-    for iteration, settled in enumerate([None, part, None]):
-
-        def iterate(tries):
-            for layer in range(2):
-                count(10 * iteration + layer)
-                signal_if(LAST and layer == 0 and tries == 0)
-
-        until_done(iterate, lambda: braid.torch.settle(settled))
-        optimizer.step()
-
-
-def a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=1):
-    """The other sites finish the iteration by themselves, and hear only in their next. A step in between aborts for another reason."""
-    model = DistributedDataParallel(network(), process_group=braid.torch.site_group())
-    optimizer = torch.optim.SGD(model.parameters())
-
-    def iterate(tries):
-        with abort_at_call(1, LAST and tries == 1):
-            count(iteration)
-        value = loss(model, iteration)
-        signal_if(LAST and iteration == signalled and tries == 0)
-        value.backward()
-
-    with pytest.raises(braid.JobLostError, match="out of phase"):
-        for iteration in range(3):
-            until_done(iterate)
-            optimizer.step()
-    leave_together()
-
-
-def a_signal_after_a_dropped_warm_up_mixes_no_iterations():
-    Training().iterate()
-    a_signal_beside_a_model_in_the_site_mixes_no_iterations()
-
-
-def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
-    kept = Training()
-    kept.iterate()
-    a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=0)
-
-
-def lose_the_job(iterate, optimizers, at=2):
-    """The last rank has a signal in that iteration, which the others finish by themselves."""
-    with pytest.raises(braid.JobLostError, match="out of phase"):
-        for iteration in range(4):
-            until_done(lambda tries: iterate(iteration, LAST and (iteration, tries) == (at, 0)))
-            for optimizer in optimizers:
-                optimizer.step()
-    leave_together()
-
-
-def optimizer_of(model, masters=False):
-    """It moves no weight, as at the start of a warm-up."""
-    return torch.optim.SGD([parameter.detach().clone() if masters else parameter for parameter in model.parameters()], lr=0)
-
-
-def local_sgd_after_another_optimizer(masters=False, at=2):
-    model, earlier = DistributedDataParallel(network(), broadcast_buffers=False), optimizer_of(network())
-
-    def iterate(iteration, signalled):
-        count(iteration)
-        earlier.step()
-        earlier.step()
-        with model.no_sync():
-            value = loss(model, iteration)
-            signal_if(signalled)
-            value.backward()
-
-    lose_the_job(iterate, [optimizer_of(model, masters)], at)
-
-
-def the_first_iteration_of_local_sgd():
-    local_sgd_after_another_optimizer(at=0)
-
-
-def local_sgd_on_masters_after_another_optimizer():
-    local_sgd_after_another_optimizer(masters=True)
-
-
-def weights_that_stand_still(masters=False):
-    model = DistributedDataParallel(network(), broadcast_buffers=False)
-
-    def iterate(iteration, signalled):
-        model.zero_grad()
-        loss(model, iteration).backward()
-        signal_if(signalled)
-
-    lose_the_job(iterate, [optimizer_of(model, masters)])
-
-
-def weights_that_stand_still_under_masters():
-    weights_that_stand_still(masters=True)
-
-
-def a_call_in_the_pass_of_a_second_model():
-    first, second = Training(broadcast_buffers=False), network()
-
-    def iterate(iteration, signalled):
-        if iteration < 2:
-            return first.iterate()
-        value = loss(second, iteration)
-        value.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
-        value.backward()
-        signal_if(signalled)
-
-    lose_the_job(iterate, [optimizer_of(second)])
-
-
-def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
-    Training().iterate()  # a model on the world, which is then left
-    part = dist.new_group([0, WORLD - 1])
-    model = DistributedDataParallel(network(), process_group=part) if RANK in (0, WORLD - 1) else network()
-
-    def iterate(tries):
-        model.zero_grad()
-        for i in range(2):
-            count(i)
-            value = loss(model, i)
-            value.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
-            value.backward()
-            signal_if(LAST and tries == 0)
-
-    until_done(iterate)
-
-
-# Others.
 
 
 def make_a_group_while_an_agent_restarts():
@@ -519,7 +129,7 @@ def a_group_is_made_after_a_forward_pass():
     training.model.module.register_forward_pre_hook(lambda module, inputs: count(1))
     for _ in range(2):
         training.iterate()
-    training.iterate(lambda tries: training.gradients(before_backward=lambda i: make_a_group_while_an_agent_restarts()))
+    training.iterate(before_backward=lambda i: make_a_group_while_an_agent_restarts())
 
 
 def a_group_is_made_inside_a_step():
@@ -551,7 +161,7 @@ def a_group_is_being_made_inside_a_step():
 
 def a_future_is_waited_for_by_jit():
     assert torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future()) == [WORLD]
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+    with at_vote(1, abort, LAST), losing(STORE):
         torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future())
     assert torch.jit.wait(torch.jit.fork(torch.ones, 1)) == 1
 
@@ -646,7 +256,7 @@ def an_abort_only_reads_a_broadcasts_root():
         changed = torch.zeros(2)
         new_iteration()
         braid.torch.begin()
-        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        with at_vote(1, abort, LAST), losing(STORE):
             dist.broadcast(tensor, WORLD - 1)
             dist.broadcast(changed, WORLD - 1)
             changed.neg_()

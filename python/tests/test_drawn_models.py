@@ -1,4 +1,4 @@
-"""Drawn scripts give Gloo's weights and buffers, whether or not their steps abort.
+"""Drawn scripts give Gloo's weights and buffers, whether or not their steps are in doubt.
 
 They have penalties, frozen and moved weights, buffers that appear or grow, several models, calls in hooks,
 recomputed layers and sends that time out.
@@ -6,18 +6,66 @@ recomputed layers and sends that time out.
 
 import contextlib
 import random
+import types
 from datetime import timedelta
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENT
-from faults import abort, abort_at_call, at_vote, stalled_sends
-from test_model_state import RESTORABLE, Stateful
+from faults import at_vote, doubt, stalled_sends
+from sites import network
 from torch.utils.checkpoint import checkpoint
 from worlds import PAIR, TWO_BY_TWO, batch, check_like_gloo, on_braid, shards, wrap
 
 import braid.torch
+
+CHANGES = "renews_a_cache", "fills_a_buffer_that_was_none", "resizes_a_buffer", "registers_a_buffer", "counts_in_attributes"
+
+
+class Stateful(torch.nn.Module):
+    """Each method changes something in a forward pass, and returns what the loss is to be scaled by."""
+
+    def __init__(self, change):
+        super().__init__()
+        self.layers, self.change = network(), change
+        self.teacher = torch.nn.Linear(1, 1).requires_grad_(False)
+        self.register_buffer("cache", torch.ones(1), persistent=False)
+        self.register_buffer("none", None)
+        self.register_buffer("empty", torch.empty(0))
+        self.length, self.history, self.plain, self.array = 1, {"calls": []}, torch.ones(1), np.ones(1)
+        self.settings = types.SimpleNamespace(kind=None, inner=types.SimpleNamespace(calls=[]))
+
+    def forward(self, x):
+        return getattr(self, self.change)() * self.layers(x).square().mean()
+
+    def renews_a_cache(self):
+        if self.length < 3:
+            self.register_buffer("cache", torch.ones(3), persistent=False)
+            self.length = 3
+        return self.cache.sum()
+
+    def fills_a_buffer_that_was_none(self):
+        self.none = torch.zeros(1) if self.none is None else self.none
+        return self.none.add_(1).sum()
+
+    def resizes_a_buffer(self):
+        return self.empty.resize_(len(self.empty) + 1).fill_(1).sum()
+
+    def registers_a_buffer(self):
+        if not hasattr(self, "new"):
+            self.register_buffer("new", torch.zeros(1))
+        return self.new.add_(1).sum()
+
+    def counts_in_attributes(self):
+        self.length += 1
+        self.history["calls"].append(None)
+        self.array += 1
+        self.settings.kind = self.settings.kind or self.length
+        self.settings.inner.calls.append(None)
+        self.length += self.settings.kind + len(self.settings.inner.calls) > 4
+        return (self.length + len(self.history["calls"]) + self.plain.add_(1).sum() + self.array.sum()) / 10
 
 
 def average(tensor):
@@ -27,7 +75,7 @@ def average(tensor):
 
 class Model:
     def __init__(self, draw, kind):
-        self.kind, self.module = kind, Stateful(draw.choice(RESTORABLE))
+        self.kind, self.module = kind, Stateful(draw.choice(CHANGES))
         first, middle, _ = self.module.layers
         first.bias.requires_grad = draw.random() < 0.7
         if (reentrant := draw.choice([None, None, False, True])) is not None:
@@ -79,18 +127,15 @@ def train(seed):
     passes, holds, to_none, fails = draw.randint(1, 3), *(draw.random() < 0.6 for _ in range(3))
     for i in range(3):
         penalties = draw.choices([None, "early", "late"], k=passes)
-        faults = [(draw.random() < 0.5, draw.randint(1, 5), draw.randrange(dist.get_world_size())) for _ in range(2 * fails)]
-        for is_at_call, nth, rank in [*faults, (True, 0, None)]:
-            here = on_braid() and rank == dist.get_rank()
-            with abort_at_call(nth, here) if is_at_call else at_vote(nth, abort, here), contextlib.suppress(braid.AbortedError):
-                braid.torch.iteration((seed, i))
-                optimizer.zero_grad(to_none)
-                for number, penalty in enumerate(penalties, 1):
-                    with contextlib.ExitStack() as stack:
-                        for model in models:
-                            stack.enter_context(model.holding(holds and number < passes))
-                        sum(model.loss(10 * i + number, penalty) for model in models).backward()
-                break
+        nth, rank = draw.randint(1, 5), draw.randrange(dist.get_world_size())
+        with at_vote(nth, doubt, fails and on_braid() and rank == dist.get_rank()):
+            braid.torch.iteration((seed, i))
+            optimizer.zero_grad(to_none)
+            for number, penalty in enumerate(penalties, 1):
+                with contextlib.ExitStack() as stack:
+                    for model in models:
+                        stack.enter_context(model.holding(holds and number < passes))
+                    sum(model.loss(10 * i + number, penalty) for model in models).backward()
         optimizer.step()
         for model in models:
             model.module.teacher.weight.detach().mul_(0.9)

@@ -26,7 +26,7 @@ def train(lab, script, arguments, layout, one_launch=False):
 def test_hsdp_trains_like_one_process_while_relays_die(tmp_path):
     example = [sys.executable, PYTHON / "examples/hsdp_in_lab.py", "--iterations=12", "--plot", tmp_path / "plot.png"]
     output = subprocess.run(example, stdout=subprocess.PIPE, text=True, timeout=SLOW, check=True).stdout
-    assert "aborted and retried" in output and "killing relay" in output and "hold the same weights" in output
+    assert "killing relay" in output and "hold the same weights" in output
     assert (tmp_path / "plot.png").exists()
 
 

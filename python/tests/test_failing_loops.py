@@ -1,4 +1,4 @@
-"""Drawn training loops end, and with one process's model, wherever their steps fail. See failing_loop_ranks.py."""
+"""Drawn training loops have one process's model whichever steps are in doubt, and end wherever one fails. See failing_loop_ranks.py."""
 
 from conftest import PATIENT, each, run_ranks, seats
 

@@ -1,4 +1,4 @@
-"""No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
+"""A job that is lost says why, and a launch that comes again is met. See ddp_ranks.py."""
 
 import sys
 
@@ -14,8 +14,6 @@ from braid.torch import _layout
 
 CASES = [
     "a_rank_that_leaves_loses_the_job",
-    "a_departure_is_not_hidden_by_another_abort",
-    "sites_out_of_phase_lose_the_job",
     "sites_that_differ_in_every_iteration_lose_the_job",
     "an_error_after_the_commit_loses_the_job",
     "a_site_that_stays_away_loses_the_job",
@@ -23,13 +21,13 @@ CASES = [
 ]
 
 
-def test_a_retry_that_cannot_work_is_not_invited(lab, tmp_path):
-    run_ranks(lab, ["retry_ranks.py", ",".join(CASES), tmp_path / "store"], seats(1))
+def test_every_site_is_told_why_the_job_is_lost(lab, tmp_path):
+    run_ranks(lab, ["ddp_ranks.py", ",".join(CASES), tmp_path / "store"], seats(1))
 
 
-def test_a_site_of_two_hosts_loses_the_job_only_if_its_ranks_differ(lab, tmp_path):
+def test_a_site_of_two_hosts_is_said_to_differ_only_if_its_ranks_do(lab, tmp_path):
     layout = {"east": [0], "north": [0, 1]}
-    run_ranks(lab, ["retry_ranks.py", "a_neighbour_that_stops_early_is_no_mismatch,ranks_of_one_site_out_of_phase_lose_the_job", tmp_path / "store"], layout)
+    run_ranks(lab, ["ddp_ranks.py", "a_neighbour_that_stops_early_is_no_mismatch,ranks_of_one_site_out_of_phase_lose_the_job", tmp_path / "store"], layout)
 
 
 def test_a_site_that_stays_cut_off_is_told_for_good(lab, team, monkeypatch):
@@ -131,11 +129,11 @@ def test_a_death_before_another_threads_first_call_is_told(lab, tmp_path):
 
 
 def test_a_member_that_leaves_before_a_new_group_is_not_waited_for(lab, tmp_path):
-    run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group,another_threads_first_call_loses_the_job", tmp_path / "store"], {"east": [0], "north": [0]})
+    run_ranks(lab, ["ddp_ranks.py", "a_member_that_leaves_loses_its_new_group,another_threads_first_call_loses_the_job", tmp_path / "store"], {"east": [0], "north": [0]})
 
 
 def test_a_death_after_a_goodbye_is_told(lab, tmp_path):
-    run_ranks(lab, ["retry_ranks.py", "a_death_after_a_goodbye_loses_a_new_group", tmp_path / "store"], seats(1))
+    run_ranks(lab, ["ddp_ranks.py", "a_death_after_a_goodbye_loses_a_new_group", tmp_path / "store"], seats(1))
 
 
 def test_a_death_after_a_goodbye_is_told_though_its_agent_ends(bare_lab, tmp_path):

@@ -1,6 +1,5 @@
 """Braid loses nothing that autograd adds to a gradient, and never adds one model's gradient to another's."""
 
-import contextlib
 import itertools
 
 import pytest
@@ -8,8 +7,6 @@ import torch
 import torch.distributed as dist
 from sites import failed, network
 from worlds import TWO_BY_TWO, batch, check_like_gloo, results, run, shards, wrap
-
-import braid.torch
 
 
 def penalized(kind, holds):
@@ -43,22 +40,6 @@ def sharded_otherwise():
 
 def test_a_penaltys_gradient_need_not_be_sharded_as_its_weight_is(lab, tmp_path):
     check_like_gloo(lab, tmp_path, sharded_otherwise, TWO_BY_TWO)
-
-
-def aborted_by_hand():
-    model = wrap(network(), "hsdp")
-    model(batch(0)).sum().backward()
-    before = shards(weight.grad for weight in model.parameters())
-    with contextlib.suppress(braid.AbortedError):  # another rank may abort before this one's pass has ended
-        braid.torch.begin()
-        for i in 1, 2:
-            model(batch(i)).sum().backward()
-        braid.torch.abort("no")
-    torch.testing.assert_close(shards(weight.grad for weight in model.parameters()), before)
-
-
-def test_an_abort_takes_back_the_sums_that_its_passes_have_added(lab, tmp_path):
-    results(lab, tmp_path, aborted_by_hand, TWO_BY_TWO)
 
 
 def two_towers(kind, passes):

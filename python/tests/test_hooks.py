@@ -1,6 +1,5 @@
 """A script's own calls inside a backward pass."""
 
-import contextlib
 import functools
 import os
 import random
@@ -90,13 +89,14 @@ def recomputed():
     layers[1].forward = lambda x: checkpoint(route, x, use_reentrant=False)
     model, optimizer = DistributedDataParallel(layers, bucket_cap_mb=1e-5), torch.optim.SGD(layers.parameters(), 0.1)
     for i in range(4):
-        for fails in [True] * (on_braid() and i != 1) + [False]:
-            braid.torch.iteration(i)
-            optimizer.zero_grad()
-            loss = model(batch(i)).square().mean()
-            with abort_at_call(1, fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
+        optimizer.zero_grad()
+        loss = model(batch(i)).square().mean()
+        if i < 3:
+            loss.backward()
+            optimizer.step()
+        elif on_braid():
+            with abort_at_call(1), pytest.raises(braid.JobLostError):
                 loss.backward()
-        optimizer.step()
     return shards(layers.parameters())
 
 
@@ -165,15 +165,14 @@ def steps_inside_passes(kind):
         model = wrap(layers, kind)
         optimizer = torch.optim.SGD(model.parameters(), 0.1)
         for i in range(3):
-            aborter = draw.randrange(2 * dist.get_world_size())
-            for fails in [True] * (on_braid() and seed > 1 and aborter < dist.get_world_size()) + [False]:
-                braid.torch.iteration((seed, i))
-                optimizer.zero_grad()
-                gives_up += ["drawn"] * (fails and aborter == dist.get_rank())
-                with pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
-                    model(batch(i)).square().mean().backward()
+            optimizer.zero_grad()
+            model(batch(i)).square().mean().backward()
             optimizer.step()
         ends += shards(model.parameters())
+    if on_braid():
+        gives_up += ["drawn"] * (dist.get_rank() == 1)
+        with pytest.raises(braid.JobLostError):
+            model(batch(0)).square().mean().backward()
     return ends
 
 
@@ -182,30 +181,21 @@ def test_a_commit_inside_a_models_pass_drops_no_gradient(lab, tmp_path, kind):
     check_like_gloo(lab, tmp_path, steps_inside_passes, TWO_BY_TWO if kind == "hsdp" else PAIR, kind=kind)
 
 
-def aborts_in_hooks(kind):
-    """Each rank in turn aborts at each layer's output, and all skip that batch."""
+def aborts_in_a_hook(kind, layer, aborter):
     layers, outputs = network(), []
-    for layer in layers:
-        layer.register_forward_hook(lambda module, inputs, output: outputs.append(output))
+    for each in layers:
+        each.register_forward_hook(lambda module, inputs, output: outputs.append(output))
     model = wrap(layers, kind)
-    optimizer = torch.optim.SGD(model.parameters(), 0.1)
-    for i in range(6 * dist.get_world_size()):
-        if i % 2 and not on_braid():
-            continue
-        braid.torch.iteration(i)
-        optimizer.zero_grad()
-        loss = model(batch(i)).square().mean()
-        if i % 2 and i // 6 == dist.get_rank():
-            outputs[-1 - i % 3].register_hook(lambda gradient: braid.torch.abort("a NaN"))
-        with pytest.raises(braid.AbortedError) if i % 2 else contextlib.nullcontext():
-            loss.backward()
-            optimizer.step()
-    return shards(model.parameters())
+    loss = model(batch(0)).square().mean()
+    if dist.get_rank() == aborter:
+        outputs[layer].register_hook(lambda gradient: braid.torch.abort("a NaN"))
+    loss.backward()
 
 
-@pytest.mark.parametrize("kind", ["hsdp", "ddp", "sharded"])
-def test_an_abort_anywhere_in_a_models_pass_fails_it(lab, tmp_path, kind):
-    check_like_gloo(lab, tmp_path, aborts_in_hooks, TWO_BY_TWO, kind=kind)
+@pytest.mark.parametrize(("kind", "layer", "aborter"), [("hsdp", 2, 0), ("hsdp", 0, 3), ("ddp", 2, 1), ("sharded", 1, 2)])
+def test_an_abort_anywhere_in_a_models_pass_fails_it(lab, tmp_path, kind, layer, aborter):
+    ends = run(lab, tmp_path, aborts_in_a_hook, TWO_BY_TWO, kind=kind, layer=layer, aborter=aborter)
+    assert failed(ends, "JobLostError", "all-reduce a flag")
 
 
 def uses_gradients_in_a_hook(use, layer):

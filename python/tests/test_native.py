@@ -6,7 +6,7 @@ from conftest import run_ranks
 
 LAYOUT = {"east": [0, 0, 1, 1], "north": [0, 1]}
 CASES = [
-    "gradients_are_right_under_aborts_and_delays",
+    "gradients_are_right_under_doubts_and_delays",
     "a_step_may_hold_two_passes_and_calls_on_their_gradients",
     "two_groups_share_a_pass",
     "ranks_may_poll_their_own_calls_in_a_pass",

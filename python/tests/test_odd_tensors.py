@@ -53,7 +53,8 @@ def freed():
     kept = total(torch.ones(1))
     whole.untyped_storage().resize_(0)
     swapped(kept)
-    braid.torch.abort("no")
+    with pytest.raises(braid.JobLostError):
+        braid.torch.abort("no")
     assert kept == 1
 
 

@@ -10,23 +10,16 @@ from conftest import Team, each, run_ranks, seats
 import braid
 import braid.torch
 from braid.torch._data import _collectives
-from braid.torch._steps import _outcomes, _pipeline
+from braid.torch._steps import _pipeline
+from braid.torch._steps._futures import Deferred, is_done
 
 CASES = {
     "places": [
-        "a_rank_that_begins_again_takes_all_back",
-        "a_step_that_one_rank_repeats_is_never_summed",
         "a_signal_during_the_last_commit_leaves_the_update",
-        "held_passes_count_once_whoever_clears_them",
         "a_rank_that_repeats_a_committed_iteration_is_found",
         "settle_after_a_skipped_update_stops_nobody",
         "reentrant_checkpoints_are_right",
-        "a_shard_that_never_moves_is_retried",
-        "a_first_gather_by_hand_is_retried",
-        "a_signal_inside_fsdp_is_retried",
-        "a_signal_sends_back_every_group_of_a_pass",
-        "a_signal_sends_back_whichever_group_the_others_are_in",
-        "ddp_that_is_not_wrapped_anew_is_right_or_raises",
+        "a_first_gather_may_be_by_hand",
     ],
     "guard and futures": [
         "frozen_parameters_differ_only_by_their_forward_pass",
@@ -41,7 +34,7 @@ CASES = {
         "a_callback_may_wait_and_use_another_group",
         "a_callback_keeps_to_its_thread_and_its_turn",
         "a_callbacks_message_is_not_overtaken_in_silence",
-        "a_callback_does_not_spoil_a_retry",
+        "a_callback_hears_of_a_failure",
         "futures_can_be_collected_or_polled_in_a_pass",
     ],
 }
@@ -53,7 +46,7 @@ def test_one_rank_at_each_site(lab, tmp_path, cases):
 
 
 def test_two_ranks_at_each_site(lab, tmp_path):
-    cases = "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl,a_signal_sends_back_whichever_group_the_others_are_in,a_closed_sync_leaves_no_threads"
+    cases = "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl,a_closed_sync_leaves_no_threads"
     run_ranks(lab, ["place_ranks.py", cases, tmp_path / "store"], seats(2))
 
 
@@ -69,17 +62,6 @@ def test_a_rank_whose_agent_has_gone_waits_for_no_neighbour():
     assert isinstance(attempt.error, braid.AgentError) and not site.receiving.exchange.called
 
 
-def test_tries_that_differ_end_though_each_is_a_new_iteration():
-    outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
-    differs = mock.Mock(**{"commit.side_effect": braid.AbortedError("mismatch", cause="mismatch")})
-    with pytest.raises(braid.JobLostError):
-        for tries in range(200):
-            for _ in range(1 + tries % 2):
-                outcomes.commit(mock.Mock(), 0, False)
-            with pytest.raises(braid.AbortedError):
-                outcomes.commit(differs, 0, False, str(tries))
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: then-waits-for-its-call")
 def test_a_callback_does_not_hold_up_another_group(lab, team):
     (first, *others), (second, *peers) = groups = [[braid.torch.Sync(job) for job in each_team.join()] for each_team in (team, Team(lab))]
@@ -93,3 +75,16 @@ def test_a_callback_does_not_hold_up_another_group(lab, team):
         each(braid.torch.Sync.close, syncs)
     if not ended:
         pytest.fail("the second group's call waited for the first's")
+
+
+@pytest.mark.parametrize("depth", [0, 2])
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_an_interrupt_in_a_callback_reaches_whoever_ran_it(depth, is_complete):
+    futures = [Deferred(lambda wanted: None)]
+    if is_complete:
+        futures[0].set_result(1)
+    with pytest.raises(SystemExit):
+        for callback in [Deferred.value] * depth + [mock.Mock(side_effect=SystemExit), Deferred.value]:
+            futures.append(futures[-1].then(callback))
+        futures[0].set_result(1)
+    assert all(map(is_done, futures))

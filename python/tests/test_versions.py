@@ -12,7 +12,7 @@ from braid.torch import _compat
 OLDEST = PYTHON.parent / ".venv-oldest/bin/python"
 # What leans on PyTorch's private names: the group's methods, DDP, torch.compile and FSDP2.
 TESTS = ["tests/test_torch.py::test_ranks", "tests/test_fsdp.py::test_fsdp[equal]", "tests/test_loops.py"]
-TESTS += ["tests/test_retries.py::test_ddp", "tests/test_sharded_retries.py", "tests/test_places.py::test_one_rank_at_each_site[guard and futures]"]
+TESTS += ["tests/test_ddp.py::test_ddp", "tests/test_sharded.py", "tests/test_places.py::test_one_rank_at_each_site[guard and futures]"]
 TESTS += ["tests/test_groups.py::test_the_contract"]
 
 

@@ -1,6 +1,5 @@
 """What each rank of test_torch.py runs: torch_ranks.py CASES STORE RANK WORLD."""
 
-import contextlib
 import sys
 import time
 from datetime import timedelta
@@ -9,7 +8,7 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
-from faults import failing_try, new_iteration
+from faults import losing
 from launch import init_at_site, spoil_next_step
 from torch.distributed import _functional_collectives as functional
 from torch.nn.parallel import DistributedDataParallel
@@ -85,57 +84,46 @@ def collectives():
 def failure_raises():
     init()
     tensor = mine(100 if RANK < PER_SITE else 200)  # the sites disagree
-    with pytest.raises(braid.AbortedError):
+    with losing(STORE, "different calls"):
         dist.all_reduce(tensor)
-    with pytest.raises(braid.AbortedError):
-        braid.torch.commit()
     assert (tensor == RANK + 1).all()
-    new_iteration()
 
     tensor = mine(100)
     braid.torch.begin()
     dist.all_reduce(tensor)
     assert (tensor == TOTAL).all()
-    if LAST:
-        braid.torch.abort("no")
-    else:
-        with pytest.raises(braid.AbortedError) as caught:
-            braid.torch.commit()
-        assert caught.value.site == "north"
+    with losing(STORE, "at north has aborted a step"):
+        braid.torch.abort("no") if LAST else braid.torch.commit()
     assert (tensor == RANK + 1).all()
-    new_iteration()
-    dist.all_reduce(tensor)
-    assert (tensor == TOTAL).all()
 
 
-def abort_and_retry(calls, tensors):
-    again, before = new_iteration(), [tensor.clone() for tensor in tensors]
-    with contextlib.suppress(braid.AbortedError):
+def abort_and_repeat(calls, tensors):
+    """In a new world."""
+    before = [tensor.clone() for tensor in tensors]
+    with losing(STORE):
         braid.torch.begin()
         calls()
         braid.torch.abort("no") if LAST else braid.torch.commit()
-        assert LAST, "the step committed"
     assert all(map(torch.equal, tensors, before))
-    again()
     calls()
 
 
-def in_place_gather_is_retried():
+def in_place_gather_is_put_back():
     rows = torch.zeros(WORLD)
     rows[RANK] = RANK + 1
-    abort_and_retry(lambda: dist.all_gather_into_tensor(rows, rows[RANK : RANK + 1]), [rows])
+    abort_and_repeat(lambda: dist.all_gather_into_tensor(rows, rows[RANK : RANK + 1]), [rows])
     assert rows.tolist() == list(range(1, WORLD + 1))
 
 
-def in_place_scatter_is_retried():
+def in_place_scatter_is_put_back():
     rows = torch.ones(WORLD)
-    abort_and_retry(lambda: dist.reduce_scatter_tensor(rows[RANK : RANK + 1], rows), [rows])
+    abort_and_repeat(lambda: dist.reduce_scatter_tensor(rows[RANK : RANK + 1], rows), [rows])
     assert rows[RANK] == WORLD
 
 
-def a_tensor_used_twice_is_retried():
+def a_tensor_used_twice_is_put_back():
     tensor = torch.ones(1)
-    abort_and_retry(lambda: (dist.all_reduce(tensor), dist.broadcast(tensor, 0)), [tensor])
+    abort_and_repeat(lambda: (dist.all_reduce(tensor), dist.broadcast(tensor, 0)), [tensor])
     assert tensor == WORLD
 
 
@@ -165,9 +153,9 @@ def averages_stay_finite():
 
 def undo_and_polling():
     init()
-    in_place_gather_is_retried()
-    in_place_scatter_is_retried()
-    a_tensor_used_twice_is_retried()
+    in_place_gather_is_put_back()
+    in_place_scatter_is_put_back()
+    a_tensor_used_twice_is_put_back()
     completed_means_in_place()
     ranks_wait_at_different_points()
     averages_stay_finite()
@@ -185,19 +173,9 @@ class Scales(torch.nn.Module):
 
 
 def check_training(model, sync):
-    def backward(spoil=False):
+    for _ in range(3):  # DDP lays its buckets out anew for the second
         model.zero_grad()
-        loss = model(mine())
-        if spoil and LAST:
-            spoil_next_step(sync)
-        loss.backward()
-
-    for spoil in (False, False, True, False):  # DDP lays its buckets out anew for the second
-        if spoil:
-            with failing_try() as caught:
-                backward(spoil)
-            assert caught.value.site == "north"
-        backward()
+        model(mine()).backward()
         assert all(torch.allclose(p.grad, torch.tensor(TOTAL / WORLD)) for p in model.module.weights)
 
     for explicit in (False, True):
@@ -209,6 +187,12 @@ def check_training(model, sync):
         assert sync.job.commits == before + (not explicit)
         sync.commit()
         assert sync.job.commits == before + 1, "all buckets share one step"
+
+    loss = model(mine())
+    if LAST:
+        spoil_next_step(sync)
+    with losing(STORE, "at north"):
+        loss.backward()
 
 
 def ddp_on_the_backend():
@@ -277,7 +261,8 @@ def messages_and_misuse():
     with pytest.raises(braid.BraidError, match="size the outputs|aborted"):
         dist.all_to_all_single(outputs, mine(WORLD), [1] * (WORLD - 1) + [1 + LAST])
     assert not outputs.any()
-    new_iteration()
+    with losing(STORE):
+        dist.barrier()
     with pytest.raises(TypeError, match="take the sum"):
         dist.all_reduce(mine(1, dtype=torch.bool), dist.ReduceOp.AVG)
 
@@ -313,24 +298,6 @@ def a_forward_pass_needs_no_backward_pass():
     model(mine())
     dist.destroy_process_group()
     init()
-
-
-def buffers_are_broadcast_again_after_a_failure():
-    init()
-    network = Scales()
-    network.register_buffer("count", torch.tensor(0))
-    model = DistributedDataParallel(network, find_unused_parameters=True)
-    for next_pass in (torch.enable_grad, torch.no_grad):  # the second as a validation does
-        with model.no_sync():
-            model(mine())
-            dist.barrier()
-            with failing_try():
-                dist.all_reduce(torch.ones(1 + RANK))
-            network.count += RANK
-            with next_pass():
-                model(mine())
-            assert network.count == 0
-        dist.barrier()
 
 
 def memory():
@@ -384,7 +351,7 @@ def large_tensors_travel_in_parts():
     _collectives._PART_BYTES, usual = 100, _collectives._PART_BYTES
     values = torch.arange(3.0 * 5 * 7).view(3, 5, 7)
     tensor = values.permute(2, 0, 1).contiguous().permute(1, 2, 0) if RANK % 2 else values.clone()
-    abort_and_retry(lambda: dist.all_reduce(tensor), [tensor])
+    abort_and_repeat(lambda: dist.all_reduce(tensor), [tensor])
     assert torch.equal(tensor, WORLD * values)
     dist.broadcast(tensor.add_(RANK), 1)
     assert torch.equal(tensor, WORLD * values + 1)

@@ -1,4 +1,4 @@
-"""What each rank of test_retries.py and test_final_errors.py runs: retry_ranks.py CASES STORE RANK WORLD."""
+"""What each rank of test_ddp.py and test_final_errors.py runs: ddp_ranks.py CASES STORE RANK WORLD."""
 
 import contextlib
 import copy
@@ -18,11 +18,10 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, doubt, failing_try, forget_iterations, new_iteration
+from faults import abort, abort_at_call, at_vote, doubt, forget_iterations, losing, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed._composable.replicate import replicate
-from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.checkpoint import checkpoint
 
@@ -30,8 +29,7 @@ import braid
 import braid.torch
 from braid import _memory, _undo
 from braid._connection import Connection, Request
-from braid.torch._models import _guard
-from braid.torch._steps import _outcomes, _pipeline
+from braid.torch._steps import _pipeline
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -75,24 +73,19 @@ def commits():
     return dist.group.WORLD.sync.job.commits
 
 
-def ddp_is_retried():
-    for way in ("collective", "reentrant", "static"):
-        for iteration, nth in [(0, 1), (2, 1), (2, 2)]:
-            model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005, static_graph=way == "static")
-            for _ in range(iteration):
-                backward(model)
-            with abort_at_call(nth, LAST), failing_try():
-                backward(model)
-            for _ in range(3):
-                before = commits()
-                backward(model)
-                check(model)
-            if way == "static" and iteration == 0:
-                assert commits() == before + 3, "its third pass to commit follows the two broadcasts that reorder the buckets, as with no fault"
-                before = commits()
-                backward(model)
-                check(model)
-            assert commits() == before + 1, "one backward pass is one step"
+def an_abort_in_a_pass_is_raised_as_it_ends():
+    for way, iteration, nth in [("collective", 2, 2), ("reentrant", 2, 1), ("static", 0, 1), ("", 1, 1)]:
+        model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005, static_graph=way == "static")
+        for _ in range(4):
+            before = commits()
+            backward(model)
+            check(model)
+        assert commits() == before + 1, "one backward pass is one step"
+        model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005, static_graph=way == "static")
+        for _ in range(iteration):
+            backward(model)
+        with abort_at_call(nth, LAST), losing(STORE, "at north has aborted a step"):
+            backward(model)
 
 
 def a_doubt_sends_nobody_back():
@@ -128,13 +121,9 @@ def a_pass_does_not_join_one_that_was_cut_short():
     new_iteration()
     with pytest.raises(KeyboardInterrupt) as kept:  # and with it the pass's frames
         a_pass(cut=True)
-    with pytest.raises(braid.BraidError, match="settle"):
+    with losing(STORE, "left its step open"):
         a_pass(cut=False)
     assert totals == [RANK + 1] * 2 and kept
-    new_iteration()
-    model.zero_grad()
-    a_pass(cut=False)
-    assert totals[-1] == WORLD * MEAN
 
 
 def a_signal_during_the_commit_spoils_nothing():
@@ -144,22 +133,6 @@ def a_signal_during_the_commit_spoils_nothing():
     braid.torch.settle()
     check(model)
     torch.optim.SGD(model.parameters(), lr=0).step()
-
-
-def a_signal_before_the_backward_pass_sends_every_site_back():
-    model = DistributedDataParallel(Network())
-    again = new_iteration()
-    loss = model(mine())
-    if LAST:
-        braid.torch.settle()
-    else:
-        with pytest.raises(braid.AbortedError):
-            loss.backward()
-    again()
-    with model.no_sync():
-        backward(model)
-    backward(model)
-    check(model)
 
 
 def settle_alone_stops_nobody():
@@ -188,88 +161,11 @@ def two_groups_in_any_order():
     both()
     for model in models:  # each agrees on its buckets, for which it waits
         backward(model)
-    with at_vote(1, abort, LAST), failing_try():
-        both()
     both()
     for model in models:
         check(model)
-
-
-def only_gradients_that_are_read_must_be_cleared():
-    model = DistributedDataParallel(Network())
-    used, unused = (torch.optim.SGD(layer.parameters(), lr=0) for layer in model.module.children())
-    with at_vote(1, abort, LAST), failing_try():
-        backward(model)
-    used.zero_grad()
-    model(mine()).backward()
-    used.step()
-    with pytest.raises(braid.BraidError, match="zero_grad"):
-        unused.step()
-    backward(model)
-    unused.step()
-
-
-def a_model_that_was_given_up_stops_no_other():
-    given_up, model = DistributedDataParallel(Network()), DistributedDataParallel(Network())
-    with at_vote(1, abort, LAST), failing_try():
-        backward(given_up)
-    again = new_iteration()
-    backward(model)
-    next(model.parameters()).grad = None  # as if no rank had used it
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
-        dist.barrier()
-    again()
-    backward(model)
-    with pytest.raises(braid.BraidError, match="zero_grad"):
-        given_up(mine()).backward()
-    braid.torch.settle()
-
-
-def a_failed_pass_under_no_sync_must_be_cleared():
-    model = DistributedDataParallel(Network("collective"))
-    with model.no_sync():
-        with abort_at_call(1, LAST), failing_try():
-            backward(model)
-        with pytest.raises(braid.BraidError, match="zero_grad"):
-            model(mine()).backward()
-
-
-def a_failure_before_the_last_backward_pass_is_retried():
-    for unused in (False, True):
-        model = DistributedDataParallel(Network(), find_unused_parameters=unused)
-        for _ in range(3):
-            model(mine())
-            with at_vote(1, abort, LAST), failing_try():
-                dist.barrier()
-            with model.no_sync():
-                backward(model)
-            assert torch.allclose(model.module.first.weight.grad[:, 0], (RANK + 1) * model.module.first.bias.grad), "no_sync() has reduced"
-            backward(model)
-            check(model)
-
-
-def powersgd_forgets_a_failed_pass():
-    def train(new_network, abort_at):
-        torch.manual_seed(0)
-        model = DistributedDataParallel(new_network())
-        model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, min_compression_rate=1), powerSGD_hook.powerSGD_hook)
-        for iteration in range(5):
-            inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
-            again = new_iteration()
-            for fails in [True] * (iteration == abort_at) + [False]:
-                again()
-                model.zero_grad()
-                model(inputs + 1).square().sum().backward()
-                loss = model(inputs).square().sum()
-                with at_vote(1, abort, LAST and fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
-                    loss.backward()
-            torch.optim.SGD(model.parameters(), lr=0.001).step()
-        return [parameter.grad for parameter in model.parameters()]
-
-    for new_network in (Network, lambda: nn.Linear(4, 4)):  # the first's gradients are of rank one, and leave no error
-        want = train(new_network, None)
-        for abort_at in range(4):
-            torch.testing.assert_close(train(new_network, abort_at), want)
+    with at_vote(1, abort, LAST), losing(STORE):
+        both()
 
 
 def a_rank_without_memory_does_not_vote():
@@ -281,6 +177,8 @@ def a_rank_without_memory_does_not_vote():
         with pytest.raises(braid.BraidError, match="no room" if LAST else "aborted"):
             dist.all_reduce(tensor)
     assert torch.equal(tensor, mine())
+    with losing(STORE):
+        dist.barrier()
 
 
 def forward_passes_do_not_pile_up():
@@ -304,24 +202,6 @@ def one_rank_may_validate_alone():
         if iteration > 1 and RANK == iteration - 2:
             with torch.no_grad():
                 model(mine())
-        backward(model)
-        check(model)
-
-
-def one_rank_may_validate_alone_after_a_retry():
-    model = DistributedDataParallel(Network("buffers"))
-    for _ in range(2):
-        backward(model)
-    model(mine())
-    with at_vote(1, abort, LAST), failing_try():
-        dist.barrier()
-    with model.no_sync():
-        backward(model)
-    backward(model)
-    if LAST:
-        with torch.inference_mode():
-            model(mine())
-    for _ in range(2):
         backward(model)
         check(model)
 
@@ -389,7 +269,7 @@ def a_future_does_not_wait():
             dist.send(torch.ones(1), WORLD - 1)
         wait(future)
         assert total == WORLD * MEAN
-        with at_vote(1, abort, LAST), failing_try():
+        with at_vote(1, abort, LAST), losing(STORE):
             wait(dist.all_reduce(total, async_op=True).get_future())
 
 
@@ -456,21 +336,6 @@ def an_older_checkpoint_is_found_without_that_state():
         Path(STORE).with_name("unnoticed").touch()
 
 
-def the_guard_compares_after_a_failure():
-    for steps_later in (0, 1):
-        with mock.patch.object(_guard, "_SHARE", 1e-12):  # so that time alone brings no third comparison
-            model = DistributedDataParallel(Network())
-            for _ in range(3):
-                backward(model)
-            with at_vote(1, abort, LAST), failing_try():
-                dist.barrier()
-            for _ in range(steps_later):
-                backward(model)
-            model.module.last.bias.data += LAST
-            with pytest.raises(braid.DivergedError):
-                backward(model)
-
-
 def an_extra_forward_pass_books_no_comparison():
     generator, critic = DistributedDataParallel(Network()), DistributedDataParallel(Network())
     if LAST:
@@ -497,12 +362,9 @@ def what_a_forward_pass_changes_may_differ():
 # Each of these ends its world.
 
 
-def retry_until_lost(call, why):
+def expect_loss(call, why):
     with pytest.raises(braid.JobLostError, match=why):
-        for _ in range(5):
-            with contextlib.suppress(braid.AbortedError):
-                braid.torch.iteration(0)
-                call()
+        call()
     with pytest.raises(braid.JobLostError):
         dist.barrier()
 
@@ -510,36 +372,15 @@ def retry_until_lost(call, why):
 def a_rank_that_leaves_loses_the_job():
     dist.barrier()
     if not LAST:
-        retry_until_lost(dist.barrier, "north has died or left")
-
-
-def a_departure_is_not_hidden_by_another_abort():
-    left = Path(STORE).with_name("aborted")
-    dist.barrier()
-    if LAST:
-        while not left.exists():
-            threading.Event().wait(0.02)
-        return
-    with at_vote(1, abort), pytest.raises(braid.AbortedError):
-        dist.barrier()
-    left.touch()
-    retry_until_lost(dist.barrier, "north has died or left")
-
-
-def sites_out_of_phase_lose_the_job():
-    """One abort reaches the sites at different calls, and each repeats its own."""
-    model = DistributedDataParallel(Network("buffers"), find_unused_parameters=True)
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
-        dist.barrier()
-    retry_until_lost(lambda: (model(mine()), dist.barrier()) if LAST else dist.all_reduce(mine()), "out of phase")
+        expect_loss(dist.barrier, "north has died or left")
 
 
 def sites_that_differ_in_every_iteration_lose_the_job():
-    retry_until_lost(lambda: (dist.barrier(), dist.all_reduce(mine(4 + LAST))), "out of phase")
+    expect_loss(lambda: (dist.barrier(), dist.all_reduce(mine(4 + LAST))), "different calls")
 
 
 def ranks_of_one_site_out_of_phase_lose_the_job():
-    retry_until_lost(lambda: dist.all_reduce(mine(4 + LAST)), "out of phase|has died or left")
+    expect_loss(lambda: dist.all_reduce(mine(4 + LAST)), "different calls|north has (aborted|died)")
 
 
 def a_neighbour_that_stops_early_is_no_mismatch():
@@ -554,111 +395,14 @@ def a_neighbour_that_stops_early_is_no_mismatch():
         threading.Timer(0.5, connection._socket.send, [packet]).start()
         return connection._unanswered.setdefault(number, Request())
 
-    for _ in range(2):
-        new_iteration()
-        braid.torch.begin()
+    braid.torch.begin()
+    with losing(STORE) as caught:
         if LAST:
             with mock.patch.object(Connection, "send", slowly):
                 braid.torch.abort("no")
-            continue
         dist.all_reduce(mine(), async_op=True)
-        with pytest.raises(braid.AbortedError) as caught:
-            braid.torch.commit()
-        assert (caught.value.site, caught.value.cause) == ("north", "requested")
-
-
-def timeouts_in_different_iterations_are_progress():
-    late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
-    for names, is_stuck in [("abcde", False), ("aaaaa", True)]:
-        outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
-        with pytest.raises(braid.JobLostError) if is_stuck else contextlib.nullcontext():
-            for name in names:
-                outcomes.commit(mock.Mock(), 0, False, name)
-                with contextlib.suppress(braid.AbortedError):
-                    outcomes.commit(late, time.monotonic() - 60, False, name)
-
-
-def tries_of_varying_length_end():
-    outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
-    differs = mock.Mock(**{"commit.side_effect": braid.AbortedError("mismatch", cause="mismatch")})
-    with pytest.raises(braid.JobLostError):
-        for tries in range(200):
-            for _ in range(1 + tries % 2):
-                outcomes.commit(mock.Mock(), 0, False)
-            with contextlib.suppress(braid.AbortedError):
-                outcomes.commit(differs, 0, False)
-
-
-def train_on_a_part(calls_first, signal=None):
-    """A step of the model's group fails, or a signal comes there. The ranks outside hear in the iteration's last call."""
-    group, is_member = dist.new_group([0, WORLD - 1]), RANK in (0, WORLD - 1)
-    model = DistributedDataParallel(Network(), process_group=group) if is_member else Network()
-    for fails in (True, False):
-        braid.torch.iteration(0)
-        with pytest.raises((braid.AbortedError, KeyboardInterrupt)) if fails else contextlib.nullcontext():
-            if calls_first:
-                dist.all_reduce(total := mine(1))
-                assert total == WORLD * MEAN
-            if signal and fails and LAST:
-                signal(model, group)
-                raise KeyboardInterrupt
-            with at_vote(1, abort, fails and LAST):
-                backward(model)
-            dist.all_reduce(total := -mine(1))
-            assert total == -WORLD * MEAN
-    if is_member:
-        check(model)
-
-
-def a_model_on_part_of_the_world_is_retried():
-    group = dist.new_group([0, WORLD - 1])
-    braid.torch.iteration(0)
-    if RANK in (0, WORLD - 1):
-        model = DistributedDataParallel(Network(), process_group=group)
-        with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
-            backward(model)
-        braid.torch.iteration((0, "again"))  # the same name would send the other ranks back too
-        backward(model)
-        check(model)
-
-
-def a_part_that_begins_again_takes_the_world_back():
-    train_on_a_part(False)
-
-
-def a_model_beside_calls_on_the_world_is_retried():
-    train_on_a_part(True)
-
-
-def a_signal_after_the_forward_pass_of_a_part_repeats_no_call():
-    train_on_a_part(True, lambda model, group: (model(mine()), braid.torch.settle()))
-
-
-def a_settle_on_a_part_repeats_no_call():
-    train_on_a_part(True, lambda model, group: braid.torch.settle(group))
-
-
-def a_part_that_fails_after_the_worlds_last_call_is_retried():
-    group = dist.new_group([0, WORLD - 1])
-    try:
-        for iteration in range(2):
-            for tries in range(3):
-                with contextlib.suppress(braid.AbortedError):
-                    braid.torch.iteration(iteration)
-                    dist.barrier()
-                    if RANK in (0, WORLD - 1):
-                        with at_vote(1, abort, LAST and tries == 0):
-                            dist.barrier(group)
-                    break
-    except braid.JobLostError:
-        Path(STORE).with_name("refused").touch()
-        dist.destroy_process_group()
-
-
-def a_model_beside_a_group_in_the_site_is_retried():
-    """With two ranks at each site."""
-    braid.torch.site_group()
-    a_model_beside_calls_on_the_world_is_retried()
+        braid.torch.commit()
+    assert (caught.value.__cause__.site, caught.value.__cause__.cause) == ("north", "requested")
 
 
 def drift_is_found_in_frozen_parameters_and_after_a_join():
@@ -675,7 +419,6 @@ def drift_is_found_in_frozen_parameters_and_after_a_join():
 
 
 def an_error_after_the_commit_loses_the_job():
-    """The other ranks have gone on, so a retry would meet their next call."""
     finish = _pipeline.Pipeline._finish
 
     def without_memory(pipeline, attempt):
@@ -684,7 +427,7 @@ def an_error_after_the_commit_loses_the_job():
 
     if not LAST:
         dist.all_reduce(mine())
-        retry_until_lost(lambda: dist.all_reduce(mine()), "north has died or left")
+        expect_loss(lambda: dist.all_reduce(mine()), "north has died or left")
         return
     with mock.patch.object(_pipeline.Pipeline, "_finish", without_memory), pytest.raises(MemoryError):
         dist.all_reduce(mine())
@@ -700,25 +443,12 @@ def a_site_that_stays_away_loses_the_job():
             threading.Event().wait(0.02)
         return
     dist.group.WORLD.set_timeout(timedelta(seconds=1))
+    braid.torch.iteration(0)
+    began = time.monotonic()
     with mock.patch("braid.torch._data._site._LEAST_REPRIEVE", 2):
-        retry_until_lost(dist.barrier, "waited .* for north|has died or left")
+        expect_loss(dist.barrier, "waited for north in vain.*longer timeout|has died or left")
+    assert time.monotonic() - began > 2, "a named iteration gets the reprieve too"
     done.touch()
-
-
-@contextlib.contextmanager
-def noting_an_invitation_to_retry():
-    try:
-        yield
-    except braid.AbortedError:
-        if RANK == 0:
-            Path(STORE).with_name("invited").touch()
-        else:
-            retry_until_lost(dist.barrier, "east has died or left")
-    except braid.JobLostError as lost:
-        assert RANK > 0 or "cannot be tried again" in str(lost)
-    else:
-        pytest.fail("nothing was raised")
-    dist.destroy_process_group()
 
 
 def an_abort_inside_a_sharded_optimizers_step():
@@ -729,14 +459,14 @@ def an_abort_inside_a_sharded_optimizers_step():
     optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0.1)
     new_iteration()
     backward(model)
-    with noting_an_invitation_to_retry(), abort_at_call(1, LAST):
+    with abort_at_call(1, LAST), losing(STORE):
         optimizer.step()
 
 
 def an_abort_while_a_rank_has_joined():
     """The first rank has run out of inputs, and hears of it as it leaves the block."""
     model = DistributedDataParallel(Network())
-    with noting_an_invitation_to_retry(), model.join():
+    with losing(STORE), model.join():
         new_iteration()
         backward(model)
         if RANK > 0:
@@ -782,7 +512,7 @@ def a_rank_that_dies_loses_the_job():
     backward(model)
     if LAST:
         os._exit(0)
-    retry_until_lost(lambda: backward(model), "north has died or left")
+    expect_loss(lambda: backward(model), "north has died or left")
 
 
 warnings.simplefilter("ignore", FutureWarning)
@@ -790,7 +520,7 @@ for case in CASES.split(","):
     if not dist.is_initialized():
         init_at_site(STORE)
     globals()[case]()
-    if "lose" in case or "departure" in case:
+    if "lose" in case:
         dist.destroy_process_group()
     if dist.is_initialized():
         forget_iterations()

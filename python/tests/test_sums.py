@@ -40,14 +40,14 @@ def test_no_sum_is_freed_before_a_gpu_has_added_it(monkeypatch, clears, changes_
         sums.expect([weight], [Shard([2.0])])
         sums.place()
         with contextlib.suppress(Signalled), signal_at_line(line, "add"):
-            sums.add(None)
+            sums.add()
             is_whole = True
         assert all(addend() is not None for addend in first.unread), line
         if clears:
             weight.grad.zero_()
         second = Stream() if changes_stream else first
         monkeypatch.setattr(torch.cuda, "current_stream", lambda gpu, stream=second: stream)
-        sums.add(None)
+        sums.add()
         assert not first.unread + second.unread, line
         assert weight.grad.item() == (0 if clears else 3), line
         if is_whole:

@@ -6,6 +6,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 
 **Figures**
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 492 machines, by phase, beside its limit
+- [uneven-machines.md](uneven-machines.md): stolen time in the lab, why the first half took 2.5 s, and the corpus's baseline
+- [least-time.md](least-time.md): one linear program for links and machines, and how it was checked
 - [figures.md](figures.md): every target beside what was measured
 - [cost-of-fixes.md](cost-of-fixes.md): the fixes since 0.2.0, timed beside it
 - [untested.md](untested.md): open bugs that have no test
@@ -23,6 +25,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
+- [reordering.md](reordering.md): lanes measure how far packets are overtaken
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking
@@ -42,6 +45,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
 - [verified-copies.md](verified-copies.md): copies trust neither names, times nor the cache
 - [merging-through-links.md](merging-through-links.md): one rename turns all of a folder's names from the old files to the new
+- [detours.md](detours.md): a tree's edge is any mix of paths through other sites
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
 
 **The sum**
@@ -55,6 +59,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [views.md](views.md): one way to change a view: a decree on a panel of relays
 - [names.md](names.md): one run for each name: claims, fences, and a check in every step
 - [lone-disk.md](lone-disk.md): no single bad disk brings a run back
+- [only-relay.md](only-relay.md): the machine's memory vouches for a cluster's only relay
 - [relay-state.md](relay-state.md): what a relay keeps on disk, and what it does when that fails
 - [labels.md](labels.md): labels go in the votes, and causes have types
 - [step-numbers.md](step-numbers.md): no aborted step's number is used again
@@ -78,6 +83,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 **PyTorch**
 - [agent.md](agent.md): one agent for a host, and shared memory
 - [pytorch.md](pytorch.md): the first design
+- [run-once.md](run-once.md): why a script runs once, and only sums are repeated
 - [undo.md](undo.md): one log undoes whatever an aborted step wrote
 - [backend.md](backend.md): every call of PyTorch's, made from a few operations
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs
@@ -101,6 +107,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
 - [watching.md](watching.md): all that operators see comes from the table and the plan
 - [diagnoses.md](diagnoses.md): whichever node finds a trouble names the machine or setting at fault
+- [trace.md](trace.md): every node keeps a record of its time, and `braid why` gathers them
 - [record.md](record.md): hosts keep the record of steps
 - [reading-settings.md](reading-settings.md): an empty field is none, and never the default
 - [machines.md](machines.md): names, source addresses and the system's limits

@@ -9,12 +9,13 @@ import (
 )
 
 const (
-	kindBegun   = iota + 1 // member to leader: I have this operation
-	kindAssign             // leader to member: two transport modes, then the trees of the slices from this one on
-	kindPartial            // up a tree: the sum of the ranks named
-	kindResult             // down a tree
-	KindHeard              // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
-	kindOpening            // leader to member: how to begin the group's next step. See opening.go
+	kindBegun    = iota + 1 // member to leader: I have this operation
+	kindAssign              // leader to member: two transport modes, then the trees of the slices from this one on
+	kindPartial             // up a tree: the sum of the ranks named
+	kindResult              // down a tree
+	KindHeard               // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
+	kindOpening             // leader to member: how to begin the group's next step. See opening.go
+	kindCapacity            // member to member: a serial, the bytes a second that my host can carry, and whether that is its limit. See capacity.go
 
 	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46
@@ -67,6 +68,6 @@ func Decode(payload []byte) (Message, error) {
 		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.Body = r.Rest()
-	r.Require(m.Kind >= kindBegun && m.Kind <= kindOpening && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.Kind >= kindBegun && m.Kind <= kindCapacity && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -2,6 +2,7 @@ package reduce
 
 import (
 	"math"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -22,12 +23,20 @@ const (
 	unknownWait = 1.0
 )
 
+// leafLoad is a little more than the once that a leaf passes each slice. A host with no time for that passes no result on.
+const leafLoad = 1.2
+
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
-func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
-	toll, slow := j.toll(sl), o.slowMember()
+	toll, hosts := j.toll(sl), o.attempt.column(now, o.name.Group)
+	// A host that is busy passes on only what it was given. One that is spent may have been given that before it was known.
+	busy, spent := hosts.full(float64(n-1)), hosts.full(leafLoad)
+	if math.IsInf(toll, 1) {
+		spent = 0
+	}
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -40,7 +49,7 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			if !others.Has(mesh.Site(rank)) {
 				continue
 			}
-			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
+			at, planned := j.crossing(now, arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			switch {
 			case planned:
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
@@ -48,7 +57,8 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			default:
 				at += toll + draining
 			}
-			if at < arrival[rank] && (planned || newest != slow) {
+			willing := !busy.Has(mesh.Site(newest)) || (planned && (newest == j.rank || !spent.Has(mesh.Site(newest))))
+			if at < arrival[rank] && willing {
 				arrival[rank], parent[rank] = at, newest
 			}
 			if soonest < 0 || arrival[rank] < arrival[soonest] {
@@ -56,6 +66,11 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 			}
 		}
 		newest, others = soonest, others&^mesh.SetOf(mesh.Site(soonest))
+		if spent.Has(mesh.Site(j.rank)) && others.Len() == sl.onward.Len()-2 { // so its first hop serves all the rest
+			for _, rank := range others.Sites() {
+				arrival[rank], parent[rank] = math.Inf(1), newest
+			}
+		}
 		hop[newest] = newest
 		if parent[newest] != j.rank {
 			hop[newest] = hop[parent[newest]]
@@ -75,14 +90,14 @@ func (j *Job) toll(sl *slice) float64 {
 }
 
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
-func (j *Job) crossing(ready float64, from, to int) float64 {
-	table, a, b := j.host.access.Table, j.sites[from], j.sites[to]
+func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
+	table, a, b := j.scheduler.Table(now), j.sites[from], j.sites[to]
 	l := &table[a].Links[b]
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
 	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
-	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll { // most of that is not ready, and this chunk is
+	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()

@@ -52,12 +52,17 @@ type Attempt struct {
 	large        bool // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
-	reviewing    int // tasks that read results
+	reviewing    int  // tasks that read results
+	lagged       bool // some host of the job's sites has
+	told         telling
 
 	// At a leader.
-	waiting    []*Op // with slices that have no trees yet
-	unready    []*Op // that some member may not have begun
-	ring       []int // its order, once chosen
+	loads      loads
+	offered    loads     // the same, of the next step's openings
+	surged     time.Time // when it first had more to assign than its first window
+	waiting    []*Op     // with slices that have no trees yet
+	unready    []*Op     // that some member may not have begun
+	ring       []int     // its order, once chosen
 	unassigned int
 	unwindowed int // bytes of slices that have had trees with no regard to the links' pace
 	unheard    int // work that its own results say nothing of, until its chunks are acknowledged
@@ -65,8 +70,9 @@ type Attempt struct {
 
 // Begin returns an attempt with no operations. No two of a job's that send anything may have the same view and step.
 func (j *Job) Begin(now time.Time, view, step uint64, owner Owner) *Attempt {
-	return &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
+	j.latest = &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
 		unacked: map[*outgoing]bool{}, unsent: mesh.NewWork(len(j.host.sender.Hosts()))}
+	return j.latest
 }
 
 // Request asks for an operation. Its buffers have passed Spec.Check, and are borrowed until the attempt stops.
@@ -103,7 +109,11 @@ func (a *Attempt) Seal() { a.sealed = true }
 
 // Advance assigns and reviews what is due. It must follow every other input, and the passing of time.
 func (a *Attempt) Advance(now time.Time) {
+	if a.lease.ended {
+		return
+	}
 	a.now = now
+	a.followCapacity(now)
 	a.assign(now)
 	a.review(now)
 }
@@ -140,6 +150,9 @@ func (a *Attempt) AddWork(w *mesh.Work) (unassigned, outstanding uint64) {
 
 // Stop ends all its work. When it returns no worker and no port is touching its buffers, and none will.
 func (a *Attempt) Stop() {
+	if a.job.latest == a {
+		a.job.latest = nil
+	}
 	a.waiting, a.unreviewed, a.earlyReviews = nil, nil, nil
 	a.lease.End()
 	a.job.host.tasks.dropEnded()
@@ -156,6 +169,9 @@ func (a *Attempt) Stop() {
 func (a *Attempt) Commit() {
 	a.advanceResiduals()
 	a.adoptOpenings()
+	if !a.surged.IsZero() && !a.lagged {
+		a.job.calmSteps++
+	}
 }
 
 // Lacks fails a sealed attempt, because another member has sent a message for an operation that it does not have.

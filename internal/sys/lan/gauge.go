@@ -26,6 +26,7 @@ type reading struct {
 type gauge struct {
 	last, taken reading
 	choked      bool
+	acked       uint64 // bytes, at the last TakeCarried
 }
 
 func (g *gauge) record(r reading) {
@@ -43,6 +44,16 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	resent = max(int(int32(last.resent-before.resent)), 0)
 	p.gauge.taken = reading{delivered: last.delivered, resent: before.resent + uint32(resent)}
 	return int(last.delivered - before.delivered), resent
+}
+
+// TakeCarried implements access.Gauged. It asks the kernel, since the writer's last reading may be 40 ms old.
+func (p *Port) TakeCarried() int {
+	acked := rawio.TCPInfo(p.conn.Socket()).Bytes_acked
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.gauge.acked
+	p.gauge.acked = max(acked, before) // a connection that has closed says 0
+	return int(p.gauge.acked - before)
 }
 
 // Backlog implements access.Gauged.

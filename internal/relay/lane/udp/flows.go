@@ -16,33 +16,29 @@ type outbound struct {
 	conn *net.UDPConn
 	to   *net.UDPAddr
 	out  *batchWriter
-	life int // the port's, when it was opened
-	used time.Duration
+	port int
+	life uint8 // the port's, when it was opened
 }
 
 // send writes a batch from the port that the sender chose. What cannot be written is lost, like any other packet.
-func (l *Lane) send(ctx context.Context, now time.Duration, from choice, batch []byte, size int) {
-	for i := from.among; i < maxPorts; i++ { // left from a faster spell
-		if f := l.flows[i]; f != nil && now-f.used > portPatience {
+func (l *Lane) send(ctx context.Context, from choice, batch []byte, size int) {
+	to := l.to.Load()
+	for i, f := range l.flows {
+		if f != nil && (f.to != to || (l.from == nil && f.life != from.lives[i])) {
 			f.retire()
 			l.flows[i] = nil
 		}
 	}
-	f, to := l.flows[from.port], l.to.Load()
-	if f != nil && (f.to != to || (l.from == nil && f.life != from.life)) {
-		f.retire()
-		f = nil
-	}
+	f := l.flows[from.port]
 	if f == nil && to != nil {
-		f = l.open(ctx, to, from.life)
-		if from.port == 0 {
-			l.first.Store(f)
-		}
+		f = l.open(ctx, to, from)
+		l.flows[from.port] = f
 	}
-	l.flows[from.port] = f
-	f = cmp.Or(f, l.flows[0]) // out of descriptors or ports, so one that is open must do
+	if from.port == from.home && f != l.home.Load() {
+		l.home.Store(f)
+	}
+	f = cmp.Or(f, l.flows[from.home]) // out of descriptors or ports, so one that is open must do
 	if f != nil {
-		f.used = now
 		f.out.write(batch, size)
 	}
 }
@@ -51,7 +47,7 @@ func (l *Lane) send(ctx context.Context, now time.Duration, from choice, batch [
 func (f *outbound) retire() { _ = f.conn.SetReadDeadline(time.Now().Add(packetLife)) }
 
 // open returns a new flow, or nil. It is closed when ctx ends, or its read deadline passes.
-func (l *Lane) open(ctx context.Context, to *net.UDPAddr, life int) *outbound {
+func (l *Lane) open(ctx context.Context, to *net.UDPAddr, from choice) *outbound {
 	dialer := dialerFrom(l.source)
 	if l.from != nil {
 		dialer = net.Dialer{LocalAddr: l.from, Control: sharePort}
@@ -61,7 +57,7 @@ func (l *Lane) open(ctx context.Context, to *net.UDPAddr, life int) *outbound {
 		limit.Note(limit.Behind(err))
 		return nil
 	}
-	f := &outbound{conn: conn.(*net.UDPConn), to: to, life: life}
+	f := &outbound{conn: conn.(*net.UDPConn), to: to, port: from.port, life: from.lives[from.port]}
 	socket, err := rawio.New(f.conn)
 	if err != nil {
 		conn.Close()
@@ -72,7 +68,7 @@ func (l *Lane) open(ctx context.Context, to *net.UDPAddr, life int) *outbound {
 	l.readers.Go(func() {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		l.readAcks(socket)
+		l.readAcks(f, socket)
 	})
 	return f
 }

@@ -58,10 +58,17 @@ func TestPortsThatALaneNoLongerUsesAreClosed(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer l.readers.Wait()
 	defer stop()
-	for port := range maxPorts {
-		l.send(ctx, time.Hour, choice{port: port, among: maxPorts}, []byte{0}, 1)
+	send := func(now time.Duration, spread bool) {
+		l.sender.ports.choose(now, 0, 1, 1000*mbit, spread)
+		l.send(ctx, l.sender.ports.chosen(), []byte{0}, 1)
 	}
-	l.send(ctx, time.Hour+2*portPatience, choice{among: 1}, []byte{0}, 1)
+	for range maxPorts {
+		send(time.Hour, true)
+	}
+	if i := slices.Index(l.flows[:], nil); i >= 0 {
+		t.Errorf("flow %d is not open", i)
+	}
+	send(time.Hour+portLife+1, false)
 	if i := slices.IndexFunc(l.flows[1:], func(f *outbound) bool { return f != nil }); i >= 0 {
 		t.Errorf("flow %d is kept", i+1)
 	}

@@ -24,7 +24,7 @@ type Lane struct {
 	to      atomic.Pointer[net.UDPAddr]
 	from    *net.UDPAddr             // nil for any port
 	source  netip.Addr               // if it is valid, where flows on any port leave from
-	first   atomic.Pointer[outbound] // flows[0], for other goroutines
+	home    atomic.Pointer[outbound] // the flow that pings, for other goroutines
 	flows   [maxPorts]*outbound      // only Run uses them
 	readers sync.WaitGroup
 	wake    drive.Signal // from the source
@@ -54,7 +54,7 @@ func (l *Lane) SendFrom(source netip.Addr) { l.source = source }
 
 // PathMTU returns the largest packet that the kernel now believes to cross the lane's path, as ICMP or the route has told it; 0 if unknown.
 func (l *Lane) PathMTU() int {
-	if f := l.first.Load(); f != nil {
+	if f := l.home.Load(); f != nil {
 		return pathMTU(f.conn)
 	}
 	return 0
@@ -87,7 +87,7 @@ func (l *Lane) Run(ctx context.Context) {
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {
-			l.send(ctx, now.Sub(l.sender.epoch), from, batch, size)
+			l.send(ctx, from, batch, size)
 			continue
 		}
 		wait := time.Until(deadline)
@@ -110,7 +110,7 @@ func (l *Lane) Run(ctx context.Context) {
 	l.sender.Close(time.Now())
 }
 
-func (l *Lane) readAcks(socket *rawio.Socket) {
+func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
 	for buf := make([]byte, MaxAck); ; {
 		n, _, err := socket.ReadMessage(buf, nil, nil)
 		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -121,6 +121,9 @@ func (l *Lane) readAcks(socket *rawio.Socket) {
 		}
 		l.mu.Lock()
 		err = l.sender.Receive(time.Now(), buf[:n])
+		if err == nil {
+			l.sender.ports.answered(f.port, f.life)
+		}
 		stirred := l.sender.Stirred()
 		l.mu.Unlock()
 		if err == nil && stirred {

@@ -286,11 +286,11 @@ func (f *flow) poll() {
 			break
 		}
 		from := f.sender.ports.chosen()
-		port := uint16(from.port + maxPorts*from.life)
+		port := from.number(from.port)
 		for packet := range slices.Chunk(batch, size) {
 			l.forward(packet, l.routeOf(f, port), func(packet []byte) {
 				f.receiver.From(port)
-				f.receive(packet)
+				f.receive(packet, from)
 			})
 		}
 	}
@@ -309,7 +309,7 @@ func (f *flow) poll() {
 	})
 }
 
-func (f *flow) receive(packet []byte) {
+func (f *flow) receive(packet []byte, from choice) {
 	if f.receiver.Receive(f.farNow(), packet) != nil {
 		return
 	}
@@ -318,7 +318,11 @@ func (f *flow) receive(packet []byte) {
 			ack = f.alterAck(ack)
 		}
 		f.link.propagate(f.link.now, ack, func(ack []byte) {
-			if f.sender.Receive(f.now(), ack) == nil && f.sender.Stirred() {
+			if f.link.routeOf(f, from.number(from.port)).mute || f.sender.Receive(f.now(), ack) != nil {
+				return
+			}
+			f.sender.ports.answered(from.port, from.lives[from.port])
+			if f.sender.Stirred() {
 				f.poll()
 			}
 		})

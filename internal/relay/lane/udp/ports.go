@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	// portPatience is how long a pair of ports may go unanswered before another is tried.
 	// A broken route or a firewall's stale entry can swallow one pair and no other.
 	portPatience = 2 * time.Second
+	// Where only the answers are lost, it must also have sent mostUnanswered batches.
+	mostUnanswered = 8
+	// A port is closed when it has not been used for portLife, which outlasts the usual gap between steps.
+	portLife = 30 * time.Second
 
 	// Weights have a mean of 1. The least keeps a bad port measured.
 	leastWeight = 1.0 / 32
@@ -50,8 +55,11 @@ type ports struct {
 
 // port is one pair of ports. Its delays are one way, and so include the difference of two clocks.
 type port struct {
-	life  int           // changes when another pair is to take its place
-	asked time.Duration // when the first packet went of which none has arrived since; else 0
+	life   uint8         // changes when the pair is given up
+	usedAt time.Duration // 0 if it has not been
+	// Not every batch is answered, so an answer may also come by another port.
+	unheardAt, unansweredAt time.Duration // when the first batch went since one arrived, and since an answer came by this port; else 0
+	unanswered              int           // batches since then
 
 	weight, part float64
 	due          float64 // the bytes that it is ahead by, over its part
@@ -89,20 +97,42 @@ func (ps *ports) choose(now time.Duration, newest uint64, bytes int, capacity fl
 	if spread {
 		ps.last = ps.deal(bytes)
 	}
+	for i := range ps.most {
+		if p := &ps.all[i]; p.usedAt != 0 && (now-p.usedAt > portLife || (i == ps.last && p.swallowed(now))) {
+			p.renew(newest, p.weight)
+		}
+	}
 	p := &ps.all[ps.last]
-	if p.asked != 0 && now-p.asked > portPatience {
-		p.renew(newest, p.weight)
-	}
-	if p.asked == 0 {
-		p.asked = now
-	}
+	p.usedAt, p.unheardAt, p.unansweredAt = now, cmp.Or(p.unheardAt, now), cmp.Or(p.unansweredAt, now)
+	p.unanswered++
 	return ps.last
 }
 
-// choice is the port of a batch.
-type choice struct{ port, among, life int }
+// swallowed reports whether its packets, or the answers to them, do not arrive.
+func (p *port) swallowed(now time.Duration) bool {
+	return (p.unheardAt != 0 && now-p.unheardAt > portPatience) || (p.unanswered > mostUnanswered && now-p.unansweredAt > portPatience)
+}
 
-func (ps *ports) chosen() choice { return choice{ps.last, ps.count, ps.all[ps.last].life} }
+// answered notes that an acknowledgement has come by a port.
+func (ps *ports) answered(i int, life uint8) {
+	if p := &ps.all[i]; p.life == life {
+		p.unheardAt, p.unansweredAt, p.unanswered = 0, 0, 0
+	}
+}
+
+// choice is the port of the last batch, and which pair each port now stands for.
+type choice struct {
+	port, home int
+	lives      [maxPorts]uint8
+}
+
+func (ps *ports) chosen() choice {
+	c := choice{port: ps.last, home: ps.home}
+	for i := range c.lives {
+		c.lives[i] = ps.all[i].life
+	}
+	return c
+}
 
 // deal is a weighted round robin, which follows a change of weights at once.
 func (ps *ports) deal(bytes int) (next int) {
@@ -172,7 +202,7 @@ func (ps *ports) lag(now time.Duration, i, by int) time.Duration {
 func (p *port) note(bytes int, arrived bool) {
 	p.sent += float64(bytes)
 	if arrived {
-		p.asked = 0
+		p.unheardAt = 0
 	} else {
 		p.lost += float64(bytes)
 	}

@@ -11,10 +11,14 @@ type route struct {
 	rate, perFlow float64 // bytes a second; with perFlow, each port has a route like this to itself
 	longer        time.Duration
 	shallow, dead bool
+	mute          bool // it loses the answers
 	free          time.Duration
 }
 
 var noRoute route
+
+// number stands for the number of a port's present pair.
+func (c choice) number(port int) uint16 { return uint16(port + maxPorts*int(c.lives[port])) }
 
 // pass returns when a packet is clear of the route's queue.
 func (r *route) pass(l *link, size int) (clear time.Duration, ok bool) {
@@ -94,9 +98,7 @@ func TestALaneLeavesARouteThatGoesBad(t *testing.T) {
 			l, f := routed(t, 60*mbit, 60*ms, route{}, route{}, route{})
 			f.offer(endless)
 			l.run(2 * time.Second)
-			home := func() *route {
-				return l.routeOf(f, uint16(f.sender.ports.home+maxPorts*f.sender.ports.all[f.sender.ports.home].life))
-			}
+			home := func() *route { return l.routeOf(f, f.sender.ports.chosen().number(f.sender.ports.home)) }
 			for range 2 { // the second time, it needs the route that it had left
 				spoilt := home()
 				*spoilt = bad
@@ -121,6 +123,23 @@ func TestOneRouteIsNotTakenForSeveral(t *testing.T) {
 			if by := f.sender.ports.longer(i); by > 2*noQueue {
 				t.Fatalf("at %v, port %d is taken to have a route that is longer by %v", l.now, i, by)
 			}
+		}
+	}
+}
+
+func TestPortsWhoseAnswersAreSwallowedAreReplaced(t *testing.T) {
+	l, f := routed(t, 20*mbit, 60*ms, route{})
+	f.offer(endless)
+	l.run(time.Second)
+	before := f.sender.ports.chosen()
+	l.run(3 * portPatience)
+	for port := 1; port < maxPorts; port += 2 {
+		f.routes[before.number(port)] = &route{mute: true}
+	}
+	l.run(2 * portPatience)
+	for port, life := range f.sender.ports.chosen().lives {
+		if replaced := life != before.lives[port]; replaced != (port%2 == 1) {
+			t.Errorf("port %d was replaced: %v", port, replaced)
 		}
 	}
 }

@@ -29,11 +29,13 @@ const (
 // ways chooses between UDP and TCP. The zero value has UDP.
 type ways struct {
 	present            mesh.Way
+	remeasured         bool          // since it was suspected
 	connected          bool          // TCP has carried in this trial
-	policed, worked    time.Duration // work under a policer, and in this trial
+	policed, worked    time.Duration // work under a policer, and in this stage
 	vain               time.Duration // likewise, that showed nothing
 	at, chosen, paused time.Duration // on the site's clock
 
+	suspect  float64 // the capacity when a policer was first suspected; else 0
 	recent   float64 // the rate delivered
 	udp, tcp float64 // the capacity before the trial, and the most delivered in it
 	needed   float64 // for TCP to win
@@ -55,21 +57,50 @@ func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 		if overTCP {
 			l.tryTCP(elapsed)
 		}
-	case w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
+	case w.suspect == 0 && w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
 		w.paused = now
 	case overTCP: // lanes have fallen back by themselves
 	case bypassed: // so no tenant's TCP is in that queue either
 		w.begin(l.capacity, bypassGain)
-	case l.queueless() && !l.pulsing() && now-l.fullAt < longWork/4: // beside tenants, the operator's share is the limit
-		w.policed += elapsed
-		if w.policed > muchWork || (w.policed > longWork/2 && now-w.paused > longWork) {
-			w.begin(l.capacity, policerGain)
-		}
+	case !l.pulsing(): // beside tenants, the operator's share is the limit
+		l.watchForPolicer(elapsed)
 	}
 }
 
+// watchForPolicer takes some time of work over UDP. A black hole or a burst of loss looks like a policer, so a link
+// that seems to have one is watched for a while, and then measured anew. TCP is tried if it still does.
+func (l *Link) watchForPolicer(elapsed time.Duration) {
+	w, now := &l.ways, l.trunk.Clock
+	switch {
+	case w.remeasured:
+		if l.queueless() && l.mode == own && now-l.fullAt < trialTime {
+			w.begin(l.capacity, policerGain)
+		}
+	case w.suspect == 0:
+		if !l.queueless() {
+			return
+		}
+		w.policed += elapsed
+		if w.policed > muchWork || now-w.paused > longWork {
+			w.suspect = l.capacity
+		}
+	case w.recent > min(l.capacity, w.suspect)/4: // less is a pause in the work
+		w.worked += elapsed
+	}
+	switch {
+	case w.worked < l.trialLength():
+	case l.queueless():
+		w.remeasured, w.worked = true, 0
+		l.become(starting)
+	default: // it has shown a queue after all
+		*w = ways{paused: now}
+	}
+}
+
+func (l *Link) trialLength() time.Duration { return trialTime + trialTrips*l.trunk.RTT }
+
 func (w *ways) begin(capacity, gain float64) {
-	w.present, w.udp, w.needed = mesh.OverTCP, capacity, gain*capacity
+	w.present, w.udp, w.needed, w.worked = mesh.OverTCP, capacity, gain*capacity, 0
 }
 
 // tryTCP takes some time of the trial.
@@ -90,7 +121,7 @@ func (l *Link) tryTCP(elapsed time.Duration) {
 	case w.recent > min(l.capacity, w.udp)/4: // less is a pause in the work
 		w.worked, w.tcp = w.worked+elapsed, max(w.tcp, w.recent)
 	}
-	if w.worked >= trialTime+trialTrips*l.trunk.RTT {
+	if w.worked >= l.trialLength() {
 		w.chosen = now
 		if w.tcp <= w.needed {
 			w.present = mesh.OverUDP

@@ -1,7 +1,7 @@
 # Firewalls, policers and strangers
 
 A relay with no `addr` only dials out: it leaves idle connections with the far relays, and knocks for their UDP. A pair of ports that goes unanswered is replaced.
-On a link that drops and never queues, the lead gives many ports and then TCP one turn each, and keeps the best for an hour.
+The turns at many ports and at TCP that are described below have since been [replaced](ways.md).
 
 ## The problem
 
@@ -61,4 +61,4 @@ Three sites, round trips of 122 to 180 ms, 0.5 to 2% loss, and Linux's own firew
 - The first try stayed at 17 s. TCP's turn was timed while the other links, still on UDP, held the work back, so it never won by three times. Now no turn counts until its way is full or has won.
 - At rest the lead decides only twice a second, and we capped the time between decisions at 100 ms. So a gap of 6 s did not count as a pause, and short steps on a policer set the turns off after all.
 
-A limit on UDP that queues, and does not drop, looks like an ordinary slow link, and is not found.
+A limit on UDP that queues, and does not drop, looks like an ordinary slow link, and the turns did not find it.

@@ -51,7 +51,7 @@ One lane with a real lead, in virtual time: means of eight links of 20 and 60 Mb
 
 We expected the mean to win, since it is the backlog over the rate. It overflows less, but the lead then finds tenants that are not there. With the first gains the weights swung, with a period of 0.75 s.
 
-- **A trickle keeps to one port,** as do pings and control frames. Spread over all, a lone lost packet waited out the lag that a probe had left on its port: 73 ms where 60 is allowed.
+- **A trickle keeps to one port,** as do pings and control frames. Spread over all, a lone lost packet took 73 ms to repair, where 60 is allowed. A lag that has not been measured for half a second is now forgotten too.
 - **A port whose packets arrive may still be swallowed.** We first counted it as working, and a firewall that took only its answers was never left. The old test of swallowed ports found that.
 
 ## UDP against TCP

@@ -8,9 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -32,14 +34,18 @@ func AnchorPath(relay []byte) string {
 }
 
 // Load implements panel.Anchor. Any user can make a file there, so it believes only this user's.
+// Nor does it believe one that it could not move, or that the relay has tried to move as another user.
 func (a *Anchor) Load() (life, mark uint64) {
+	if left, err := os.Lstat(a.temporary()); (err == nil && !isOwn(left)) || unix.Faccessat(unix.AT_FDCWD, filepath.Dir(a.Path), unix.W_OK, unix.AT_EACCESS) != nil {
+		return 0, 0
+	}
 	f, err := os.OpenFile(a.Path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, 0
 	}
 	defer f.Close()
 	var both [16]byte
-	if info, err := f.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+	if info, err := f.Stat(); err != nil || !isOwn(info) {
 		return 0, 0
 	}
 	if _, err := io.ReadFull(f, both[:]); err != nil {
@@ -47,6 +53,8 @@ func (a *Anchor) Load() (life, mark uint64) {
 	}
 	return binary.BigEndian.Uint64(both[:]), binary.BigEndian.Uint64(both[8:])
 }
+
+func isOwn(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }
 
 // Want says whether any job could rest on the anchor. While none can, which is so at first, it has no file.
 func (a *Anchor) Want(wanted bool) {
@@ -61,7 +69,9 @@ func (a *Anchor) Want(wanted bool) {
 func (a *Anchor) Save(life, mark uint64) {
 	a.life, a.mark = life, mark
 	if !a.wanted {
-		_ = os.Remove(a.Path) // any that is left is another user's, and is not believed
+		if errors.Is(os.Remove(a.Path), fs.ErrPermission) {
+			_ = a.write(nil) // this fails too, and so tells the anchor's owner
+		}
 		return
 	}
 	err := a.write(wire.AppendU64s(nil, life, mark))
@@ -76,8 +86,11 @@ func (a *Anchor) Save(life, mark uint64) {
 	a.failing = err != nil
 }
 
+// temporary is left behind by a user who may not replace the anchor.
+func (a *Anchor) temporary() string { return a.Path + ".new" }
+
 func (a *Anchor) write(data []byte) error {
-	temporary := a.Path + ".new"
+	temporary := a.temporary()
 	_ = os.Remove(temporary) // if one was left and cannot be removed, the next call says so
 	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

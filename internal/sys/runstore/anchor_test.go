@@ -1,7 +1,10 @@
 package runstore
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -36,4 +39,59 @@ func TestAnAnchorReturnsItsLastNumbersOrNone(t *testing.T) {
 	if faults != 1 {
 		t.Errorf("it told of %d faults", faults)
 	}
+}
+
+// as does something as another user, which only root can.
+func as(t *testing.T, user int, do func()) {
+	t.Helper()
+	if os.Geteuid() != 0 || syscall.Seteuid(user) != nil {
+		t.Skip("this process cannot change its user")
+	}
+	defer syscall.Seteuid(0)
+	do()
+}
+
+// sharedFolder returns one like /dev/shm, in which no user can replace another's file.
+func sharedFolder(t *testing.T) string {
+	folder := t.TempDir()
+	if err := errors.Join(os.Chmod(filepath.Dir(folder), 0o711), os.Chmod(folder, os.ModeSticky|0o777)); err != nil {
+		t.Fatal(err)
+	}
+	return folder
+}
+
+func saveAt(path string, wanted bool, life uint64) {
+	a := &Anchor{Path: path}
+	a.Want(wanted)
+	a.Save(life, 2*life)
+}
+
+func TestAnAnchorIsNotBelievedOnceTheRelayHasRunAsAnotherUser(t *testing.T) {
+	for _, first := range []int{0, 1001} {
+		for _, wanted := range []bool{true, false} {
+			path := sharedFolder(t) + "/anchor"
+			holds := func(want uint64) {
+				if life, _ := (&Anchor{Path: path}).Load(); life != want {
+					t.Errorf("user %d finds life %d and not %d; the other wanted an anchor: %v", first, life, want, wanted)
+				}
+			}
+			as(t, first, func() { saveAt(path, true, 1); holds(1) })
+			as(t, 1002, func() { saveAt(path, wanted, 3) })
+			as(t, first, func() { holds(0) })
+		}
+	}
+}
+
+// Two lives could otherwise both follow it, and take the same number.
+func TestAnAnchorThatCannotBeMovedIsNotBelieved(t *testing.T) {
+	path := sharedFolder(t) + "/anchor"
+	as(t, 1001, func() { saveAt(path, true, 1) })
+	if err := os.Chmod(filepath.Dir(path), 0o555); err != nil {
+		t.Fatal(err)
+	}
+	as(t, 1001, func() {
+		if life, _ := (&Anchor{Path: path}).Load(); life != 0 {
+			t.Errorf("it finds life %d", life)
+		}
+	})
 }

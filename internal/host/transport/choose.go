@@ -174,8 +174,6 @@ func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.
 	}
 	if best != nil {
 		r.Charge(best, m.size)
-	} else if m.Mode == Edge && !now.Before(t.surgeUntil) { // its trees are fixed, so no plan can help what is queued
-		return t.soonerDetour(now, r, m, latest-edgeMargin, planned)
 	}
 	return best, first
 }
@@ -190,7 +188,7 @@ func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
 
 // chooseDetour finds an unplanned path for a queue that its direct link will
 // take much longer to clear, counting the work that the detour's links already have.
-func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (*ways.Path, *access.Relay) {
+func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *ways.Path, first *access.Relay) {
 	if len(r.Shortest.Sites) < 2 {
 		return nil, nil
 	}
@@ -203,15 +201,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (*ways.
 		margin = edgeMargin
 	}
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
-	return t.soonerDetour(now, r, q.messages[0], latest, []*ways.Path{r.Shortest})
-}
-
-// soonerDetour returns the detour with room that arrives soonest, if that is before a time, and it is none of the usual paths.
-func (t *Transport) soonerDetour(now time.Time, r *ways.Route, m *Message, latest time.Duration, usual []*ways.Path) (best *ways.Path, first *access.Relay) {
-	choosy := m.Mode == Edge && !r.Shortest.Jammed()
+	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
 	for _, p := range r.Detours {
-		if arrival := p.Delay + p.Backlog; arrival < latest && !slices.Contains(usual, p) && !m.Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
-			if relay := t.room(now, p, m); relay != nil {
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
+			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}
 		}

@@ -29,7 +29,29 @@ Rooted collectives, openings and a result's way down see each edge as one link, 
 
 ## Results
 
-@@RESULTS@@
+Mean sync in seconds, first step included, from `braid lab --values floats` on 32 idle cores: bfd7c2bb and ef86adfe in turn, three runs each. Every step was verified.
+The first two have `--scale 25 --relays 2 --hosts 2 --lane-mbps 200`, and the others `--scale 100 --relays 4 --hosts 2 --lane-mbps 20 --steps 3 --compute 2`.
+
+| | Before | After | Aim |
+| --- | --- | --- | --- |
+| `relay-only-site` | 42, in earlier runs | 2.63, 2.54, 2.54 | 2.6 |
+| `relay-only-site-1g` | 8.69, 8.73, 8.73 | 2.44, 2.44, 2.46 | 2.4 |
+| `steady`, dublin and seoul | 6.44, 6.18, 6.46 | 1.83, 1.78, 1.83 | 1.8 |
+| `steady`, oregon, dublin and seoul | 2.74, 2.67, 2.74 | 1.86, 1.87, 1.78 | |
+
+In the simulator the links of the second are full from 0.15 s into a step until its end. Its bytes take 1.94 s, the last chunk's way 0.08, and the commit 0.15.
+
+The rest is from the simulator, against c3e864e9. It includes the lanes' [measure of reordering](reordering.md), which helps where routes differ.
+
+| | Before | After |
+| --- | --- | --- |
+| 98 drawn networks with jobs on some sites, used for tuning: median over the least time | 1.5 to 1.6 | 1.4 |
+| 40 more that were not (seeds from 2000): median, ninth in ten, worst | 1.74, 2.29, 3.60 | 1.39, 1.91, 2.93 |
+| `larkspur` on two sites; on three (the planner's change alone) | 9.14; 3.97 | 2.24; 2.19 |
+| `steady` on two; on three, with the controller killed after a step | 7.22; 2.93 | 1.97; 1.84 |
+
+Of those 40, four were slower: by 4, 9, 19 and 23%. All four have tenants or rough links. Jobs on all sites did not change by more than their noise (per cent, with one standard error):
+`larkspur` -2.8 ± 1.7, `policed` +1.1 ± 1.6, `crowded` +2.4 ± 2.8, `gusty` +1.0 ± 0.9, `sixteen` +1.4 ± 1.3, `head-of-line` -10 ± 12, `herd` -0.1 ± 0.3, `herd-swing` +0.1 ± 0.4.
 
 ## What went wrong on the way
 
@@ -50,8 +72,12 @@ In the simulator, two of six sites lose about 0.1 s as a step begins: the first 
 | twice the queue at third sites | 1.79 | | |
 | a first window of 0.7 | 1.81, and 0.05 to 0.12 more in two other cases | | |
 
+Letting an edge's queued backlog count as waiting, a first window of 1.3, a floor under the window, and an opening twice as long each moved those two cases by under 2%.
+In the network that was 23% slower, an edge's only path slumped. Unplanned detours for such an edge (e1ae038a, since removed) made that 10%, but gained 1% in all, and cost three of six sites 2%.
+
 ## What is left
 
+- A sum keeps to its tree, and its edge to the planned paths, so a path that slumps holds up what was already given to it.
 - **Jobs are planned apart,** each as if it had the whole network, and meet only through backlogs. On equal links, in the simulator, a step of each took:
 
   | Sites; jobs | Before | After |

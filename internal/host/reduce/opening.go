@@ -21,6 +21,9 @@ import (
 // tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening.
 const tinyBytes = 1 << 10
 
+// directTime is about the delay that going direct saves, and so the most that it may keep the slowest host busy.
+const directTime = 50 * time.Millisecond
+
 // opening is the one that a group's members have agreed on.
 type opening struct {
 	schedule.Opening
@@ -65,7 +68,11 @@ func (o *Op) open(now time.Time) {
 			g.covered = agreed.Bytes
 			break
 		}
-		o.setTrees(now, o.assigned, agreed.Trees[at*len(agreed.Trees)/agreed.Bytes], j.plannedModes())
+		t := agreed.Trees[at*len(agreed.Trees)/agreed.Bytes]
+		if j.rank == 0 {
+			o.attempt.loads.of(j, o.name.Group).count(t, float64(size))
+		}
+		o.setTrees(now, o.assigned, t, j.plannedModes())
 		g.covered += size
 	}
 }
@@ -116,14 +123,14 @@ func (o *Op) addedEverywhere() bool { return o.direct && o.spec.reduces() && o.s
 func (o *Op) offerOpening(now time.Time) {
 	a, j := o.attempt, o.attempt.job
 	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
-	whole, groups, slow := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups(), o.slowMember()
-	share := &schedule.Opening{Direct: whole.Direct / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
-	if slow >= 0 {
-		share.Direct = 0
-	}
+	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups()
+	f := a.fitter(now, o.name.Group, &a.offered)
+	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
+	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
 	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
 	for i := range count {
-		share.Trees = append(share.Trees, whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count].Sparing(slow))
+		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
+		share.Trees = append(share.Trees, f.fit(planned, float64(j.cfg.SliceSize)))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)

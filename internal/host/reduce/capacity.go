@@ -1,0 +1,174 @@
+package reduce
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A host that has met its limit (meter.go) tells the members of its groups; the table would bring that later.
+// Those that have met none answer with a little more than they have carried, so that their shares grow until they do.
+
+const (
+	// retell is the change in a capacity that is worth a message.
+	retell = 1.04
+	// capacityLife is how long one is believed. A host says it again in each step.
+	capacityLife = time.Minute
+	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
+	headroom = 0.75
+)
+
+// capacity is what a host has last said of its own.
+type capacity struct {
+	rate         float64
+	limited      bool // or else it can carry at least that
+	view, serial uint64
+	heard        time.Time
+}
+
+// telling is what an attempt has said of its host's capacity, and to whom.
+type telling struct {
+	capacity
+	hosts map[mesh.Host]bool
+	ops   int // so many have had their members told
+}
+
+// behind reports whether chunks are waiting for this host: at its ports, at its relays, or for its workers.
+func (h *Host) behind(now time.Time) bool {
+	self := h.sender.Self()
+	return h.access.Backlogged() || h.access.Table.Lag(self).Wait >= access.NotableWait ||
+		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
+}
+
+func (h *Host) hasLag(site mesh.Site) bool {
+	row := &h.access.Table[site]
+	return row.Age < mesh.RowLife && len(row.Work.Lags) > 0
+}
+
+// followCapacity measures this host, and tells the others.
+func (a *Attempt) followCapacity(now time.Time) {
+	j, m := a.job, &a.job.host.meter
+	if len(j.sites) <= 2 || a.pending == 0 { // two members can take nothing off each other
+		return
+	}
+	if now.Sub(m.sampled) >= meterEvery {
+		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
+		if slices.ContainsFunc(j.sites, j.host.hasLag) {
+			a.lagged, j.calmSteps = true, 0
+		}
+	}
+	switch {
+	case m.capacity > 0:
+		j.limitSeen = now
+		a.tell(now, capacity{rate: m.capacity, limited: true})
+	case now.Sub(j.limitSeen) < capacityLife:
+		a.tell(now, capacity{rate: m.peak * jump})
+	}
+}
+
+// tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.
+func (a *Attempt) tell(now time.Time, own capacity) {
+	j, t, self := a.job, &a.told, a.job.host.sender.Self()
+	if t.hosts == nil || own.limited != t.limited || own.rate > t.rate*retell || own.rate < t.rate/retell {
+		own.serial, own.heard = j.capacities[self].serial+1, now
+		j.capacities[self], *t = own, telling{capacity: own, hosts: map[mesh.Host]bool{}}
+	}
+	for ; t.ops < len(a.ops); t.ops++ {
+		o := a.ops[t.ops]
+		if o.slices == nil || o.direct {
+			continue
+		}
+		for rank := range j.sites {
+			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && !t.hosts[h] {
+				t.hosts[h] = true
+				m := o.message(kindCapacity, 0)
+				m.Body = wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited)
+				a.send(now, rank, m, transport.Message{Class: wire.Control})
+			}
+		}
+	}
+}
+
+// hearCapacity reports whether a message is sound. It takes it whether or not its operation has begun here.
+func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
+	r := wire.NewReader(m.Body)
+	said := capacity{view: m.View, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), heard: now}
+	if r.Err() != nil {
+		return false
+	}
+	if known := j.capacities[from]; said.view != known.view || said.serial > known.serial {
+		j.capacities[from] = said
+	}
+	if said.limited {
+		j.limitSeen = now
+	}
+	return true
+}
+
+// column is what the hosts of one group can carry. Rates are bytes a second, of this host's work.
+type column struct {
+	limited mesh.SiteSet // the ranks that have met their limits
+	slowest float64
+
+	// These are known only if some rank is limited.
+	rates     [mesh.MaxSites]float64 // by rank; a guess for those that are not
+	share     float64                // of the links
+	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
+	pace      float64                // and with theirs
+	straggles bool                   // the slowest sets the pace, and the rest have time to spare
+}
+
+func (a *Attempt) column(now time.Time, group uint32) column {
+	j, n := a.job, len(a.job.sites)
+	c, fastest := column{slowest: math.Inf(1)}, 0.0
+	for rank := range n {
+		known := j.capacities[j.placement.Host(group, rank)]
+		if known.rate == 0 || now.Sub(known.heard) >= capacityLife {
+			continue
+		}
+		c.rates[rank] = known.rate * float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
+		if known.limited {
+			c.limited = c.limited.With(mesh.Site(rank))
+			c.slowest, fastest = min(c.slowest, c.rates[rank]), max(fastest, c.rates[rank])
+		}
+	}
+	if c.limited == 0 {
+		return c
+	}
+	var all float64
+	for rank := range n {
+		// The more hosts have met their limits, the likelier that the rest are much the same, and have only had less to do.
+		if !c.limited.Has(mesh.Site(rank)) {
+			c.rates[rank] = max(c.rates[rank], fastest*float64(n)/float64(c.limited.Len()))
+		}
+		all += c.rates[rank]
+	}
+	rate, _ := j.scheduler.Pace(now)
+	c.share = a.partOfSite(now)
+	c.linkPace = max(c.share*rate, 1)
+	// Each host passes every slice once each way, and all together 2(n-1) times.
+	together := all / float64(2*(n-1))
+	c.pace = min(c.linkPace, c.slowest, together)
+	c.straggles = c.slowest < min(c.linkPace, together)
+	for rank := range n {
+		if c.straggles && c.limited.Has(mesh.Site(rank)) {
+			c.rates[rank] = max(c.rates[rank]*headroom, c.slowest)
+		}
+	}
+	return c
+}
+
+// full returns the ranks that could not pass each slice so many times, at the column's pace.
+func (c *column) full(times float64) (ranks mesh.SiteSet) {
+	for _, rank := range c.limited.Sites() {
+		if c.rates[rank] < times*c.pace {
+			ranks = ranks.With(rank)
+		}
+	}
+	return ranks
+}

@@ -71,7 +71,7 @@ type Pace struct {
 	Way      Way
 }
 
-// Way is the protocol by which lanes are to cross a link.
+// Way is how a UDP lane is to cross a link.
 type Way uint8
 
 // The ways.

@@ -26,6 +26,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [reordering.md](reordering.md): lanes measure how far packets are overtaken
+- [ways.md](ways.md): ports weighted by queue and loss, and UDP compared with TCP's pings
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking

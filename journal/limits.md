@@ -110,8 +110,8 @@ These are of streams.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
 - **A forwarded connection that was closed with full buffers is reset if its stall outlasts any allowance of memory.** Its end waits behind its data, so from another machine it looks like an open connection whose program is blocked.
   To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. Ours allows 1 GiB and 4,096 connections. The far program gets a reset, as on a direct connection.
-- **A cluster's only relay loses its jobs when its machine reboots.** In run 1 it comes back with its disk. In run 2 the hosts hear nothing while it starts, a later launch commits, and it comes back with a copy of that disk. Nothing that is left differs. No independent reader has checked this or the next.
-- **A replaced run goes on if that relay served its successor on another machine, and comes back to the first** with the file that it left, before that reboots. The old processes must have heard nothing throughout. They and the first machine then see only a restart, which must not lose the job.
+- **A cluster's only relay loses its jobs when its machine reboots.** In run 1 it comes back with its disk. In run 2 the hosts hear nothing while it starts, a later launch commits, and it comes back with a copy of that disk. Nothing that is left differs. A wait at each launch could tell them apart, but only for outages shorter than it.
+- **A replaced run goes on if that relay served its successor on another machine, or another relay did, and it comes back to the first** with the state and the cluster file that it left, before that reboots. The old processes must have heard nothing throughout. They and the first machine then see only a restart, which must not lose the job.
   Version 0.2 was safe here, since it lost the jobs at every restart. [The options](only-relay.md).
 
 ## Not a broken promise

@@ -51,8 +51,8 @@ Only a job that would otherwise be lost uses it, and only a cluster's only relay
 | The disk is old or empty | Likewise | The anchor shows that something is missing, and not what. Not built: an anchor that holds the records themselves, which would make some of these safe |
 | The relay runs on another machine, a job is launched again there, and the relay comes back to the first, which has not rebooted and has the file as it was. The old processes heard nothing throughout | **Not safe:** they go on (`ELSEWHERE`, 2,434 states). The successor is told that it is lost, so the two never commit in one life | The first machine has seen exactly A. Another `/dev/shm` on one machine counts as another machine. This is a new assumption, and the promises list it |
 
-Two ways to narrow the last case were weighed, and not built. The file's inode number and times in the anchor would catch a restored backup, but not a file that was left behind.
-The cluster file's revision would catch a move to another address, if the first machine is given the new file. But it would lose the jobs whenever that file changes while the relay is stopped.
+It is the same if another relay has taken its place meanwhile. [The cluster file's revision](bugs/anchor-outlives-a-stand-in.md) catches that, and a move to another address, if the first machine is given the new file.
+The file's inode number and times in the anchor would catch a restored backup, but not a file that was left behind, and were not built.
 
 ## What building it changed
 

@@ -83,7 +83,8 @@ func (r *Relay) keepRuns(ctx context.Context) {
 			setAside, foreseen := s.store.Inspect()
 			r.driver.Do(func(time.Time) { s.setAside, s.foreseen = setAside, foreseen })
 		}
-		s.anchor.Want(len(slices.Concat(r.cluster.Load().RelaysOfSites()...)) == 1)
+		c := r.cluster.Load()
+		s.anchor.Want(len(slices.Concat(c.RelaysOfSites()...)) == 1 && c.Has(r.node.Identity), c.Revision)
 		batch := s.desk.Take(r.driver.Lock())
 		r.driver.Unlock()
 		if batch != nil {

@@ -25,7 +25,12 @@ type Anchor struct {
 
 	wanted, failing bool
 	life, mark      uint64
+	revision        uint32 // of the relay's cluster file
 }
+
+// mostMissed is how many revisions of the cluster file may pass while the relay is stopped. With two,
+// one could have given its place to another relay or another address, and the next have given it back.
+const mostMissed = 1
 
 // AnchorPath returns the path for a relay, given bytes that no other relay of any cluster has. It does not depend on
 // the relay's settings, so that a process with another state directory moves the same anchor.
@@ -44,23 +49,23 @@ func (a *Anchor) Load() (life, mark uint64) {
 		return 0, 0
 	}
 	defer f.Close()
-	var both [16]byte
+	var numbers [24]byte
 	if info, err := f.Stat(); err != nil || !isOwn(info) {
 		return 0, 0
 	}
-	if _, err := io.ReadFull(f, both[:]); err != nil {
+	if _, err := io.ReadFull(f, numbers[:]); err != nil || uint64(a.revision)-binary.BigEndian.Uint64(numbers[16:]) > mostMissed {
 		return 0, 0
 	}
-	return binary.BigEndian.Uint64(both[:]), binary.BigEndian.Uint64(both[8:])
+	return binary.BigEndian.Uint64(numbers[:]), binary.BigEndian.Uint64(numbers[8:])
 }
 
 func isOwn(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }
 
-// Want says whether any job could rest on the anchor. While none can, which is so at first, it has no file.
-func (a *Anchor) Want(wanted bool) {
-	was := a.wanted
-	a.wanted = wanted
-	if wanted != was && a.life != 0 {
+// Want says whether any job could rest on the anchor, by some revision of the cluster file. While none can, which is so at first, it has no file.
+func (a *Anchor) Want(wanted bool, revision uint32) {
+	changed := wanted != a.wanted || revision != a.revision
+	a.wanted, a.revision = wanted, revision
+	if changed && a.life != 0 {
 		a.Save(a.life, a.mark)
 	}
 }
@@ -74,7 +79,7 @@ func (a *Anchor) Save(life, mark uint64) {
 		}
 		return
 	}
-	err := a.write(wire.AppendU64s(nil, life, mark))
+	err := a.write(wire.AppendU64s(nil, life, mark, uint64(a.revision)))
 	if err != nil {
 		if stuck := os.Remove(a.Path); !errors.Is(stuck, fs.ErrNotExist) {
 			err = errors.Join(err, stuck)

@@ -19,11 +19,11 @@ func TestAnAnchorReturnsItsLastNumbersOrNone(t *testing.T) {
 	}
 	a.Save(1, 2)
 	holds("before it is wanted", 0)
-	a.Want(true)
+	a.Want(true, 0)
 	holds("once it is wanted", 1)
-	a.Want(false)
+	a.Want(false, 0)
 	holds("once it no longer is", 0)
-	a.Want(true)
+	a.Want(true, 0)
 	a.Save(2, 4)
 	holds("once it is saved", 2)
 	if os.Chown(path, os.Geteuid()+1, -1) == nil {
@@ -62,7 +62,7 @@ func sharedFolder(t *testing.T) string {
 
 func saveAt(path string, wanted bool, life uint64) {
 	a := &Anchor{Path: path}
-	a.Want(wanted)
+	a.Want(wanted, 0)
 	a.Save(life, 2*life)
 }
 
@@ -94,4 +94,18 @@ func TestAnAnchorThatCannotBeMovedIsNotBelieved(t *testing.T) {
 			t.Errorf("it finds life %d", life)
 		}
 	})
+}
+
+func TestAnAnchorIsNotBelievedIfAnotherRelayCouldHaveHadItsPlace(t *testing.T) {
+	a := &Anchor{Path: t.TempDir() + "/anchor"}
+	a.Want(true, 3)
+	a.Save(1, 2)
+	a.Want(true, 7) // it was running, so it saw those between
+	for revision, want := range map[uint32]uint64{6: 0, 7: 1, 8: 1, 9: 0} {
+		next := &Anchor{Path: a.Path}
+		next.Want(true, revision)
+		if life, _ := next.Load(); life != want {
+			t.Errorf("with revision %d it finds life %d", revision, life)
+		}
+	}
 }

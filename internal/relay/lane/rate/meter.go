@@ -67,6 +67,15 @@ func (w *window) add(now, period, value time.Duration) {
 func (w *window) min() time.Duration { return min(w.least[0], w.least[1]) }
 func (w *window) max() time.Duration { return max(w.most[0], w.most[1]) }
 
+// Base is the least of some delays, over as long as a Meter takes its own. The zero value is ready.
+type Base struct{ delays window }
+
+// Add takes a delay.
+func (b *Base) Add(now, delay time.Duration) { b.delays.add(now, basePeriod, delay) }
+
+// Least returns the least.
+func (b *Base) Least() time.Duration { return b.delays.min() }
+
 // NewMeter returns the meter of a lane that has been told nothing.
 func NewMeter() Meter {
 	return Meter{pace: mesh.Pace{Rate: mesh.AssumedCapacity, Capacity: mesh.AssumedCapacity, Loss: firstLoss}, loss: firstLoss, packets: firstWeight / packetSize}
@@ -111,9 +120,6 @@ func (m *Meter) ProbeAt() time.Duration {
 
 // Batch returns how many bytes to send at once.
 func (m *Meter) Batch() int { return int(m.pace.Batch) }
-
-// Way returns how to cross the link.
-func (m *Meter) Way() mesh.Way { return m.pace.Way }
 
 // Capacity returns the lane's part of the link's.
 func (m *Meter) Capacity() float64 { return max(m.pace.Capacity, leastRate) }

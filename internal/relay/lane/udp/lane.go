@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -25,9 +24,8 @@ type Lane struct {
 	to      atomic.Pointer[net.UDPAddr]
 	from    *net.UDPAddr             // nil for any port
 	source  netip.Addr               // if it is valid, where flows on any port leave from
-	first   atomic.Pointer[outbound] // flows[0], for other goroutines
-	flows   [maxFlows]*outbound      // only Run uses them
-	turn    int
+	home    atomic.Pointer[outbound] // the flow that pings, for other goroutines
+	flows   [maxPorts]*outbound      // only Run uses them
 	readers sync.WaitGroup
 	wake    drive.Signal // from the source
 	acked   drive.Signal
@@ -40,7 +38,7 @@ type Lane struct {
 // believes of the path, or 0. The caller must then call Aim or AwaitKnocks, and Run.
 func NewLane(mtu int, id uint32, keys Keys, source lane.Source) *Lane {
 	sender := NewSender(id, keys, source, time.Now())
-	sender.jumbo = mtu > ethernetPacket+ipOverhead
+	sender.jumbo, sender.ports.most = mtu > ethernetPacket+ipOverhead, maxPorts
 	return &Lane{wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}
 }
 
@@ -56,7 +54,7 @@ func (l *Lane) SendFrom(source netip.Addr) { l.source = source }
 
 // PathMTU returns the largest packet that the kernel now believes to cross the lane's path, as ICMP or the route has told it; 0 if unknown.
 func (l *Lane) PathMTU() int {
-	if f := l.first.Load(); f != nil {
+	if f := l.home.Load(); f != nil {
 		return pathMTU(f.conn)
 	}
 	return 0
@@ -84,15 +82,12 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
-		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
+		deadline, precise, from := l.sender.Deadline(), l.sender.Precise(), l.sender.ports.chosen()
 		deadline, slack := deadline.Add(l.sender.Rest()), l.sender.rate.TimeFor(l.sender.burst())
-		if l.sender.rate.Way() == mesh.ManyPorts {
-			flows = maxFlows
-		}
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {
-			l.send(ctx, now.Sub(l.sender.epoch), flows, batch, size)
+			l.send(ctx, from, batch, size)
 			continue
 		}
 		wait := time.Until(deadline)
@@ -126,11 +121,11 @@ func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
 		}
 		l.mu.Lock()
 		err = l.sender.Receive(time.Now(), buf[:n])
+		if err == nil {
+			l.sender.ports.answered(f.port, f.life)
+		}
 		stirred := l.sender.Stirred()
 		l.mu.Unlock()
-		if err == nil {
-			f.asked.Store(0)
-		}
 		if err == nil && stirred {
 			l.acked.Raise()
 		}

@@ -15,7 +15,7 @@ One core reads cold memory at 0.07 CPU-s/GB here (the hash of a cold slice), and
 | root of two terms | input, frame in, result, frame out: 3.68 | 0.26 | 0.92 | 0.50 |
 | receiver | frame in, result: 1.84 | 0.13 | 0.28 | 0.16 |
 
-A root also makes seven passes in cache: three hashes, a check, the repeat with its comparison, and the exponents' sieves each way. In bf16 it is at three times the limit,
+A root also works in cache: on three hashes, the check of its result, the repeat, and the sieves each way. In bf16 it is at three times the limit,
 and bound by its count of vector instructions: a check takes every element to float64, and the sum is rounded three times.
 
 ## What each change gains
@@ -50,7 +50,7 @@ In whole runs, with only these packages changed, a host's CPU-s for a GB on the 
 | `bench/costs.py --shapes busy`, 32 idle cores | 4.11, 4.29, 4.18 | 3.95, 4.17, 3.83 | 0.94 |
 | a third of its rate, three busy cores | 3.56, 3.47, 3.29 | 3.29, 3.24, 3.18 | 0.93 |
 
-The ranges touch, and the first table predicts 0.90. Whole runs in bf16 outlasted the time given to them, so there is no figure.
+The ranges meet, and the first table predicts 0.90. Whole runs in bf16 outlasted the time given to them, so there is no figure.
 
 ## The adder
 
@@ -58,7 +58,7 @@ One kernel reads each term once, and adds, divides, rounds, looks for overflow a
 which has the same bits. `kernels_amd64.h` has the body once, for three types and both instruction sets.
 
 The account of the rounding must not share the adder's method, or a fault would explain itself. In bf16 the adder breaks ties by the last bit, and the account rounds up and then back to even.
-In f16 the account had the processor's only instruction, so the adder rounded in Go, one element at a time. The account now rounds by adding and subtracting a large number, and that is the ninefold gain.
+In f16 the account had the processor's only instruction, so the adder rounded in Go, one element at a time. The account now rounds by adding and subtracting a large number, and that is most of the gain in f16.
 
 The repeat is a second call on the terms in memory, compared block by block. The check of the result is still a pass of its own over what was stored. Taking either from the adder's
 registers would save a pass, and would no longer check the store.

@@ -68,6 +68,7 @@ func (h *health) compareLanes(now time.Time) {
 		switch {
 		case other == nil, now.Sub(o.partnerSickAt) < sickLife:
 			o.comparison = checkup.Lane{}
+		case o.ends.Queue > mesh.NoRelayQueue: // what it loses in a full relay is for weights to mend
 		case o.Capacity() < lane.Slow && o.state.Queued(): // the lane that is used meets a queue that an idle one may miss
 		case o.state.Up: // a bad lane goes down now and then, and comes back no better
 			theirs := other.Lane(o.to)

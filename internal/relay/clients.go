@@ -111,6 +111,9 @@ func (fw *Forwarder) FromClient(now time.Time, c *Client, f *wire.Frame) {
 		return
 	}
 	fw.heard = now
+	if f.Kind() == wire.KindPacket {
+		fw.taken += uint64(len(f.B))
+	}
 	if f.Kind() == wire.KindCheckup { // which needs no status in answer
 		fw.absorbed(now, f, fw.control.takeLocal(now, c, f))
 		return

@@ -60,6 +60,7 @@ type Forwarder struct {
 	roll     uint32      // counts changes to hosts
 	status   wire.Status // scratch
 	stats    Stats
+	taken    uint64 // bytes of the frames that have come, from clients and lanes
 	draining bool
 	scatter  uint32 // a pseudo-random sequence
 }
@@ -86,7 +87,8 @@ func (fw *Forwarder) follow(now time.Time, paces []mesh.Pace) {
 		o.checkAiling(now)
 		o.noteRow(now)
 		o.back = fw.rows[far].Links[fw.cfg.Site]
-		o.follow(int(own.Links[far].Width), paces[far])
+		o.ends = fw.endsOf(now, fw.cfg.ID, o.to, o.partner)
+		o.follow(int(own.Links[far].Width), paces[far].Times(o.ends.Weight))
 	}
 }
 
@@ -104,6 +106,7 @@ func (fw *Forwarder) Drain(now time.Time) {
 
 // FromLane takes a frame that a relay of another site sent.
 func (fw *Forwarder) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
+	fw.taken += uint64(len(f.B))
 	if f.Validate() != nil {
 		fw.drop(now, f, Malformed)
 		return

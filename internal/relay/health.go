@@ -29,8 +29,10 @@ func (h *health) tick(now time.Time) {
 	if h.pulse.Due(now) {
 		h.takePulse(now)
 	}
+	h.gauge.Sample(now, h.fw.taken, h.examiner.Waiting(now))
 	h.examiner.Attend(now, h.nextSiblings())
-	own := checkup.Situation{Vitals: h.pulse.Vitals(), Busy: h.member.busy, Sick: h.Sick(), Resending: h.pulse.Resending(now)}
+	own := checkup.Situation{Vitals: h.pulse.Vitals(), Busy: h.member.busy, Sick: h.Sick(), Resending: h.pulse.Resending(now),
+		Loaded: h.gauge.Loaded(), Limited: h.gauge.Load().Capacity > 0}
 	if question, due := h.examiner.Tick(now, own); due {
 		h.ask(now, question)
 	}
@@ -148,6 +150,9 @@ func (h *health) takePulse(now time.Time) {
 	if now.Sub(h.heard) > cutOffAfter {
 		h.pulse.CutOff(now)
 	}
+	if h.gauge.Loaded() {
+		h.pulse.Overflow(now)
+	}
 	for _, sibling := range h.siblings.Relays() {
 		delivered, resent := access.TakeLosses(sibling.Port())
 		h.pulse.Count(now, mesh.RelaySubject(h.cfg.Site, sibling.ID), delivered, resent)
@@ -164,11 +169,7 @@ func (h *health) takePulse(now time.Time) {
 			}
 		}
 	}
-	forwarded := h.fw.stats.Delivered
-	for _, sent := range h.fw.stats.Sent {
-		forwarded += sent
-	}
-	h.pulse.Sample(now, forwarded)
+	h.pulse.Sample(now, h.gauge.Load().Rate)
 	h.nameSlowHosts(now)
 	h.compareLanes(now)
 }
@@ -180,12 +181,22 @@ func (h *health) hostSubject(c *Client) mesh.Subject {
 // weighHost joins what the relay sees of a host's connection to what the host says of its own.
 func (h *health) weighHost(now time.Time, c *Client) {
 	wait, choked := access.Backlog(c.port)
-	choked = choked && h.examiner.Clear() && !h.examiner.Unanswered(now) && !h.Sick()
+	choked = choked && h.examiner.Clear() && !h.gauge.Loaded() && !h.examiner.Unanswered(now) && !h.Sick()
 	if now.Sub(c.workAt) < workLife {
-		wait, choked = max(wait, c.ownLag.Wait), choked || c.ownLag.Choked
+		wait, choked = max(wait, c.ownLag.Wait), choked || (c.ownLag.Choked && h.queuedRelays() < 2)
 	}
 	c.checkup.Sample(now, choked, h.member.busy)
 	c.lag = mesh.Lag{Host: c.id, Wait: wait, Choked: c.checkup.Slow()}
+}
+
+// queuedRelays counts the site's relays that have a queue. Two of them choke a host's connections as its own network would.
+func (h *health) queuedRelays() (n int) {
+	for _, l := range h.rows[h.cfg.Site].Loads {
+		if l.Queue > mesh.NoRelayQueue {
+			n++
+		}
+	}
+	return n
 }
 
 // nameSlowHosts names none if all of several are choked: then it is how the site was built.

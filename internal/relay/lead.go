@@ -9,6 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
+	"github.com/braid-net/braid/internal/relay/load"
 )
 
 // hurryAge is the age from which a row is passed on at once. Waiting an idle
@@ -37,6 +38,7 @@ type lead struct {
 	spread spread
 
 	uplinks rate.Site
+	balance load.Balance
 	movedAt time.Time // when a row last did, at rest
 
 	// The links as another relay has them that leads too, because the two cannot hear each other.
@@ -99,7 +101,7 @@ func (ld *lead) takeReport(now time.Time, c *Client, body []byte) error {
 		(row.Work.Soon && !ld.rhythm.told) {
 		ld.member.hurry(now)
 	}
-	ld.takeFeedback(now, report.Lanes)
+	ld.takeFeedback(now, uint8(c.id), report.Lanes)
 	c.report, c.reportAt = report, now
 	return nil
 }
@@ -114,7 +116,7 @@ func (ld *lead) takePassedReport(now time.Time, body []byte) error {
 	for _, sibling := range ld.siblings.Relays() {
 		wrote := func(b mesh.Build) bool { return b.Relays.Has(uint16(sibling.ID)) }
 		if !ld.hears(sibling.ID) && slices.ContainsFunc(report.Row.Work.Builds, wrote) {
-			ld.takeFeedback(now, report.Lanes)
+			ld.takeFeedback(now, sibling.ID, report.Lanes)
 			ld.passed = slices.DeleteFunc(ld.passed, func(p passedReport) bool { return p.from == sibling.ID })
 			ld.passed = append(ld.passed, passedReport{report, sibling.ID, now})
 		}
@@ -222,7 +224,7 @@ func (ld *lead) siteRow(now time.Time) mesh.Row {
 	row, own := mesh.NewRow(ld.cfg.Sites), ld.member.ownReport(now)
 	var reports siteReports
 	reports[ld.cfg.ID] = &own
-	ld.takeFeedback(now, own.Lanes)
+	ld.takeFeedback(now, ld.cfg.ID, own.Lanes)
 	row.Work.Add(own.Row.Work)
 	life := homeLife
 	if beat := &ld.rhythm; ld.member.busy && now.Sub(beat.busyUntil) < leastGap && now.Sub(beat.busySince) > access.IdlePeriod {
@@ -264,7 +266,8 @@ func (ld *lead) siteRow(now time.Time) mesh.Row {
 	ld.soon = ld.rhythm.beat(now, ld.member.busy && !ld.Table(now).OnlyBackground(), row.Work.Soon || ld.Table(now).Soon())
 	ld.budget.Earn(ld.clock.read(now), float64(row.Sent[mesh.First]-min(ld.work, row.Sent[mesh.First])))
 	ld.work = row.Sent[mesh.First]
-	lanes := make([]int, ld.cfg.Sites)
+	relays := ld.weighRelays(now, &row, &reports)
+	lanes := make([]pacing, ld.cfg.Sites)
 	for to := range mesh.Site(ld.cfg.Sites) {
 		row.Links[to], lanes[to] = ld.governTrunk(now, to, &reports)
 		// A sibling that hears both leads can pass frames on to the other's lanes.
@@ -273,6 +276,6 @@ func (ld *lead) siteRow(now time.Time) mesh.Row {
 			row.Links[to].Width = 0 // no lanes of its own, so the rival does not borrow it back
 		}
 	}
-	ld.paceTrunks(now, &row, lanes)
+	ld.paceTrunks(now, &row, lanes, relays)
 	return row
 }

@@ -284,7 +284,7 @@ func (m *member) ownReport(now time.Time) wire.Report {
 			row.Hosts.Add(c.id)
 		}
 	}
-	return wire.Report{Row: row, Lanes: lanes, EndedAgo: ages}
+	return wire.Report{Row: row, Lanes: lanes, EndedAgo: ages, Load: m.gauge.Load()}
 }
 
 // reportDue returns when the next report is due, or the lead's next bulletin.

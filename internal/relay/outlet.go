@@ -55,6 +55,7 @@ type Outlet struct {
 	state     lane.State
 	slots     []mesh.Slot // that the lead has yet to hear of
 	pace      mesh.Pace
+	ends      mesh.LaneEnds
 	back      mesh.Link // the other direction
 	width     int       // of the trunk
 	active    bool      // this is one of the lanes that carry it
@@ -98,7 +99,7 @@ func (o *Outlet) wait() time.Duration {
 func (o *Outlet) status() wire.LaneStatus {
 	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
 	senders := cmp.Or(o.senders, len(o.fw.hosts))
-	return wire.LaneStatus{Up: o.state.Up && !o.fw.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.Capacity(), Wait: o.wait(),
+	return wire.LaneStatus{Up: o.state.Up && !o.fw.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.Capacity(), Wait: o.wait(), Ends: o.endsWait(),
 		Carrying: o.carrying(), RTT: o.trip(), Loss: o.state.Loss}
 }
 
@@ -306,6 +307,7 @@ func (o *Outlet) keep(now time.Time, f mesh.Feedback) {
 // takeFeedback returns what the lead is to hear of the lane.
 func (o *Outlet) takeFeedback(now time.Time) mesh.Feedback {
 	f := o.state.Feedback
+	f.Partner = o.partner
 	f.Through = cmp.Or(f.Through, mesh.SlotAt(o.fw.clock.read(now)))
 	f.Slots, o.slots = mesh.SplitSlots(o.slots, f.Through)
 	return f
@@ -390,4 +392,12 @@ func (o *Outlet) noticed(now time.Time, defects mesh.Defects) {
 		o.defects = 0
 	}
 	o.defects, o.defectAt = o.defects|defects, now
+}
+
+// endsWait returns about how long a chunk spends in the lane's two relays, or 0 unless one of them has been full.
+func (o *Outlet) endsWait() time.Duration {
+	if o.ends.Capacity == 0 {
+		return 0
+	}
+	return o.ends.Queue/2 + time.Duration(wire.ChunkSize/o.ends.Capacity*float64(time.Second))
 }

@@ -58,6 +58,7 @@ func New(cfg Config, now time.Time) *Relay {
 	r.member = member{view: v, fw: r.Forwarder, lead: &r.lead, records: &r.records, started: now}
 	r.lead = lead{view: v, fw: r.Forwarder, member: &r.member, records: &r.records}
 	r.health = health{view: v, fw: r.Forwarder, member: &r.member}
+	r.health.examiner.Timed = v.gauge.Timed
 	r.member.widen = r.Widen
 	r.Widen(cfg.Sites)
 	cfg.Desk.KeepWills(nil, r.records.copyWills)

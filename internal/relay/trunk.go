@@ -12,15 +12,20 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
+	"github.com/braid-net/braid/internal/xp"
 )
 
 // siteReports is the latest report of each live relay, by ID.
 type siteReports [mesh.MaxRelays]*wire.Report
 
 // takeFeedback passes what a relay's lanes have learnt to their links.
-func (ld *lead) takeFeedback(now time.Time, lanes []mesh.Feedback) {
+func (ld *lead) takeFeedback(now time.Time, relay uint8, lanes []mesh.Feedback) {
 	for to, f := range lanes {
 		if link := ld.links[to]; link != nil && len(f.Slots) > 0 {
+			queue := time.Duration(laneGain * float64(ld.endsOf(now, relay, mesh.Site(to), f.Partner).Queue))
+			for i := range f.Slots { // what its packets waited in relays is not the link's
+				f.Slots[i].Queue -= min(queue, max(f.Slots[i].Queue, 0))
+			}
 			link.Take(ld.clock.read(now), f.Slots)
 			if link.Probing() && !ld.member.busy {
 				ld.member.hurry(now)
@@ -30,25 +35,25 @@ func (ld *lead) takeFeedback(now time.Time, lanes []mesh.Feedback) {
 }
 
 // paceTrunks completes the site's row with its uplink, and decides the rate of each link within that.
-func (ld *lead) paceTrunks(now time.Time, row *mesh.Row, lanes []int) {
+func (ld *lead) paceTrunks(now time.Time, row *mesh.Row, lanes []pacing, relays mesh.Uplink) {
 	table := slices.Clone(ld.Table(now))
 	row.Uplink = table[ld.cfg.Site].Uplink
 	table[ld.cfg.Site] = *row
-	ld.uplinks.Share(ld.clock.read(now), table, ld.cfg.Site, ld.cfg.Uplink.Times(mesh.ChunkShare), ld.links)
+	ld.uplinks.Share(ld.clock.read(now), table, ld.cfg.Site, ld.cfg.Uplink.Times(mesh.ChunkShare).Within(relays), ld.links)
 	row.Uplink = table[ld.cfg.Site].Uplink
 	for to, n := range lanes {
-		if n > 0 {
-			ld.paces[to] = ld.links[to].Pace(n)
+		if n.lanes > 0 {
+			ld.paces[to] = ld.links[to].Pace(n.lanes).Times(1 / n.weight)
 		}
 	}
 }
 
 // governTrunk learns of a link, decides its trunk's width, and describes it for the table. It also returns among how many lanes to divide its rate.
-func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (_ mesh.Link, pacing int) {
+func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (mesh.Link, pacing) {
 	last := ld.rows[ld.cfg.Site].Links[to]
-	lanes := ld.sumLanes(to, max(int(last.Width), 1), reports)
+	lanes := ld.sumLanes(now, to, max(int(last.Width), 1), reports)
 	if lanes.working == 0 {
-		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, 0
+		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, pacing{}
 	}
 	// Lanes that the kernel paces are taken to carry as much as the others.
 	payload := lanes.payload * float64(lanes.active) / float64(max(lanes.paced, 1))
@@ -64,7 +69,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		control.Muster(lanes.working)
 	}
 	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
-		Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
+		Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
@@ -83,7 +88,12 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	// Few fast lanes cost less than many slow ones, and a chunk crosses one sooner. Lanes hold no state
 	// of the link's, so the width can follow its capacity. The slack only keeps it from flickering.
 	const slack = 1.5
-	need := func(rate float64) int { return int(math.Ceil(rate / ld.cfg.LaneRate)) }
+	need := func(rate float64) (n int) {
+		for ; rate > 0 && n < len(lanes.ends); n++ { // a relay must have room for what comes back
+			rate -= mesh.Lesser(ld.cfg.LaneRate*lanes.ends[n].Weight, lanes.ends[n].Capacity/2)
+		}
+		return n
+	}
 	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
 	link.Width = uint8(width)
 	// Lanes that the trunk has just lost have their queues to send, and hosts may have turned to others.
@@ -91,7 +101,17 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	if sending > 0 {
 		sending += lanes.active
 	}
-	return link, max(max(width, sending)-(lanes.active-lanes.paced)*min(lanes.paced, 1), 1)
+	var weights float64
+	for _, ends := range lanes.ends[:width] {
+		weights += ends.Weight
+	}
+	return link, pacing{max(max(width, sending)-(lanes.active-lanes.paced)*min(lanes.paced, 1), 1), weights / float64(width)}
+}
+
+// pacing is the lanes among which a link's rate is divided.
+type pacing struct {
+	lanes  int
+	weight float64 // their mean
 }
 
 // laneSum is the lanes of one link, added up.
@@ -102,13 +122,19 @@ type laneSum struct {
 	sending         int // of those that stand by, and yet have chunks waiting
 	payload         float64
 	through         int64
+
+	ends      []mesh.LaneEnds // of the working ones, in order
+	queue     time.Duration   // the mean at the active ones' ends
+	narrowest float64         // the least capacity there; 0 if none is known
 }
 
-func (ld *lead) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum {
+func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteReports) laneSum {
 	sum := laneSum{through: math.MaxInt64}
 	works := func(s *access.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Row.Links[to].Up }
 	for n, relay := range ld.siblings.Trunk(to, works) {
 		l, feedback := reports[relay.ID].Row.Links[to], reports[relay.ID].Lanes[to]
+		ends := ld.endsOf(now, relay.ID, to, feedback.Partner)
+		sum.ends = append(sum.ends, ends)
 		sum.working++
 		sum.Rate += l.Rate
 		sum.Inbound |= l.Inbound
@@ -119,6 +145,8 @@ func (ld *lead) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum 
 			continue
 		}
 		sum.active++
+		sum.queue += (ends.Queue - sum.queue) / time.Duration(sum.active)
+		sum.narrowest = mesh.Lesser(sum.narrowest, ends.Capacity)
 		sum.RTT = min(cmp.Or(sum.RTT, l.RTT), l.RTT)
 		sum.Wait += (l.Wait - sum.Wait) / time.Duration(sum.active)
 		if l.Full {
@@ -132,3 +160,5 @@ func (ld *lead) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum 
 	}
 	return sum
 }
+
+var laneGain = xp.F("LG", 1)

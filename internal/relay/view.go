@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/relay/load"
 )
 
 // view is what all the parts of a relay read. Each field names the part that writes it.
@@ -28,6 +29,7 @@ type view struct {
 	accused []uint8
 	edition uint32  // of accused, by which a client is known to have heard it
 	sick    []uint8 // the site's verdict
+	gauge   load.Gauge
 }
 
 func newView(cfg Config, now time.Time) *view {
@@ -63,6 +65,15 @@ func (v *view) Sick() bool { return slices.Contains(v.sick, v.cfg.ID) }
 // FarSick reports whether another site says that one of its relays is sick.
 func (v *view) FarSick(now time.Time, site mesh.Site, id uint8) bool {
 	return now.Sub(v.written[site]) < mesh.RowLife && slices.Contains(v.rows[site].Sick, id)
+}
+
+// endsOf returns what the table says of the two ends of a lane from this site.
+func (v *view) endsOf(now time.Time, near uint8, to mesh.Site, far uint8) mesh.LaneEnds {
+	var theirs mesh.RelayLoad
+	if now.Sub(v.written[to]) < mesh.RowLife {
+		theirs = v.rows[to].RelayLoad(far)
+	}
+	return mesh.EndsOf(v.rows[v.cfg.Site].RelayLoad(near), theirs)
 }
 
 // misses reports whether a host's site has lately written a row without it.

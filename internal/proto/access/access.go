@@ -123,6 +123,7 @@ type Set struct {
 	self        *Relay   // nil unless this node is one of them
 	widths      []int    // by far site
 	salt        uint32   // see tieBreak
+picks uint32 // changes with each Pick
 	changes     uint64
 	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.

@@ -82,12 +82,17 @@ func (s *Set) Rate(to mesh.Site) float64 {
 // stand by take the places of the relays to avoid, which may be nil.
 func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (best *Relay, room bool) {
 	var soonest float64
+	s.picks += 1 << 16
 	var allQueued, allWindows int
 	for r := range s.active(to, avoid) {
 		l, queued := r.status[to], r.queued(to, class)
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
 		fits := queued == 0 || queued < Window(l)
-		wait := l.Wait.Seconds()/2 + s.tieBreak(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		tie := s.tieBreak(r)
+		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
+			tie = spread(s.salt+s.picks, r)
+		}
+		wait := l.Ends.Seconds() + l.Wait.Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
 		if r.freeAt[to].After(s.checked) {
 			wait += r.freeAt[to].Sub(s.checked).Seconds()
 		}
@@ -101,9 +106,9 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 
 // tieBreak returns a factor from 1 to 1.5, fixed for this node and relay. Every host
 // hears the same of each lane, and would otherwise choose the same one of many equals.
-func (s *Set) tieBreak(r *Relay) float64 {
-	return 1 + float64(mix(s.salt, uint32(r.ID)+1))/(1<<33)
-}
+func (s *Set) tieBreak(r *Relay) float64 { return spread(s.salt, r) }
+
+func spread(salt uint32, r *Relay) float64 { return 1 + float64(mix(salt, uint32(r.ID)+1))/(1<<33) }
 
 // mix hashes two numbers, neither of them 0, into its high bits.
 func mix(a, b uint32) uint32 {

@@ -53,6 +53,7 @@ type Feedback struct {
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
+	Partner uint8   // the far relay
 }
 
 // Pace is how the lead tells each lane of a link to send. Rates are bytes a second, as the link counts them.
@@ -66,6 +67,12 @@ type Pace struct {
 	Pulsing  bool  // send more in some slots and less in others
 	Probe    Probe // the latest
 	Way      Way
+}
+
+// Times returns the pace of a lane that is to carry so many times as much.
+func (p Pace) Times(factor float64) Pace {
+	p.Rate, p.Capacity, p.Batch, p.Probe.Rate = p.Rate*factor, p.Capacity*factor, p.Batch*factor, p.Probe.Rate*factor
+	return p
 }
 
 // Way is how a UDP lane is to cross a link.

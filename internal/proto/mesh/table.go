@@ -32,6 +32,9 @@ type Row struct {
 	// Garbled has the sites whose gossip keeps arriving damaged. Their lanes look for other partners.
 	Garbled SiteSet `since:"3"`
 
+	// Loads has the relays that have been full, have a queue, or carry less than their share.
+	Loads []RelayLoad `most:"256"`
+
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
 }

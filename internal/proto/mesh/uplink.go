@@ -17,6 +17,11 @@ const ChunkShare = 0.95
 // Times returns the uplink with both rates multiplied.
 func (u Uplink) Times(factor float64) Uplink { return Uplink{u.Out * factor, u.In * factor} }
 
+// Within returns the lesser of two uplinks, in each direction.
+func (u Uplink) Within(other Uplink) Uplink {
+	return Uplink{Lesser(u.Out, other.Out), Lesser(u.In, other.In)}
+}
+
 // Load is what a site's links in one direction are doing together.
 type Load struct {
 	Rate, Capacity float64 // their sums

@@ -18,6 +18,8 @@ type LaneStatus struct {
 	Senders uint16        // clients that are using the lane now
 	Rate    float64       // bytes a second that it can carry
 	Wait    time.Duration // how long a chunk would queue for it
+	// Ends is how long it would then wait in the machines at the lane's two ends; 0 unless one of them has been full.
+	Ends time.Duration
 	// These let a sibling compare its own lane.
 	Carrying bool // it has traffic, so Loss is up to date
 	RTT      time.Duration

@@ -176,6 +176,7 @@ type Report struct {
 	Lanes []mesh.Feedback // by far site
 	// EndedAgo has the age in seconds of each of the row's endings.
 	EndedAgo []uint32 `since:"3" most:"256"`
+	Load mesh.RelayLoad // with no ID or weight
 }
 
 // AppendReport appends r.
@@ -188,5 +189,5 @@ func DecodeReport(body []byte, sites int) (Report, error) {
 	report, _ := readSealed[Report](&r)
 	r.Require(len(report.Lanes) <= mesh.MaxSites)
 	row = row.Padded(max(sites, len(report.Lanes)))
-	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo}, r.Err()
+	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo, report.Load}, r.Err()
 }

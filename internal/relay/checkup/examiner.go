@@ -32,6 +32,8 @@ const (
 	closeEvery = 25 * time.Millisecond
 	busyEvery  = 100 * time.Millisecond
 	restEvery  = time.Second
+	// A relay that is loaded asks every loadedEvery, to follow its own queue, and pads nothing.
+	loadedEvery = 50 * time.Millisecond
 	// A padded round finds a slow network, and gives a lossy one packets to lose.
 	// While a sick relay passes them they double, to maxPadding chunks.
 	paddedEvery = 250 * time.Millisecond
@@ -41,8 +43,8 @@ const (
 	longestRest = 2 * time.Second
 	// keptRounds outlasts silentAfter, when the questions to a silent node stop.
 	keptRounds = 64
-	// peakLife is how long the best rate of any relay is remembered, as what a healthy one can do.
-	peakLife = 10 * time.Minute
+	// peakLife is how long the best rate of any relay is remembered, as what a healthy one does.
+	peakLife = time.Second
 	// clearWithin is the first answer's round trip when the examiner's own network has no queue.
 	clearWithin = 10 * time.Millisecond
 	// Beyond fitWithin, its own queues differ by enough to make one sibling seem late beside another.
@@ -85,6 +87,9 @@ func (q Question) Ask(send func(*wire.Frame)) {
 
 // Examiner is one relay's opinion of a few others. The zero value has no patients.
 type Examiner struct {
+	// Timed, which may be nil, is given the quickest answer to each question that has no padding.
+	Timed func(time.Duration)
+
 	patients   []*Patient
 	rounds     [keptRounds]round
 	latest     uint32
@@ -97,6 +102,7 @@ type Examiner struct {
 	peak       float64
 	stalledAt  time.Time // when its own timers were last late
 	ticked     time.Time
+	limited    bool
 }
 
 // Attend sets which relays to examine. One that is left out is forgotten.
@@ -127,8 +133,15 @@ func (e *Examiner) Clear() bool { return e.first < clearWithin }
 // Unanswered reports whether a question has gone some time with no answer, though a sibling is alive.
 // The examiner's own network may then have fallen ill, which Clear shows only once an answer comes.
 func (e *Examiner) Unanswered(now time.Time) bool {
-	r := e.round(e.answered + 1)
-	return r != nil && now.Sub(r.sent) > busyEvery && slices.ContainsFunc(e.patients, func(p *Patient) bool { return !p.Silent(now) })
+	return e.Waiting(now) > busyEvery && slices.ContainsFunc(e.patients, func(p *Patient) bool { return !p.Silent(now) })
+}
+
+// Waiting returns the age of the oldest question that nobody has answered.
+func (e *Examiner) Waiting(now time.Time) time.Duration {
+	if r := e.round(e.answered + 1); r != nil {
+		return now.Sub(r.sent)
+	}
+	return 0
 }
 
 func (e *Examiner) crowded(now time.Time) bool { return now.Sub(e.stalledAt) < crowdedMemory }
@@ -141,13 +154,15 @@ type Situation struct {
 	Vitals    wire.Vitals
 	Busy      bool // there is traffic
 	Sick      bool // in its siblings' opinion
+	Loaded    bool // it has a queue, or may soon
+	Limited   bool // it has been full, so it may have no room for a sibling's load
 	Resending bool // it has lately lost a packet
 }
 
 // Tick brings the patients up to date, and returns a question if one is due.
 func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	elapsed := min(now.Sub(e.ticked), restEvery)
-	e.ticked = now
+	e.ticked, e.limited = now, own.Limited
 	e.peak = max(e.peak*math.Exp(-elapsed.Seconds()/peakLife.Seconds()), own.Vitals.Rate)
 	if own.Vitals.Stall >= crowdedStall {
 		e.stalledAt = now
@@ -164,7 +179,10 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 		doubtful = doubtful || p.doubtful(now)
 	}
 	closely, every := own.Busy || doubtful || own.Resending, busyEvery
-	if doubtful || own.Resending {
+	switch {
+	case own.Loaded:
+		every = loadedEvery
+	case doubtful || own.Resending:
 		every = closeEvery
 	}
 	last := e.round(e.latest)
@@ -180,7 +198,7 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	}
 	e.latest++
 	q.round = e.latest
-	if (doubtful || !own.Busy) && now.Sub(e.padded) >= max(paddedEvery, min(paddedRest*e.paddedTook, longestRest)) {
+	if (doubtful || !own.Busy) && !own.Loaded && now.Sub(e.padded) >= max(paddedEvery, min(paddedRest*e.paddedTook, longestRest)) {
 		q.chunks, e.padded = e.nextPadding(), now
 		if own.Resending && !own.Busy && e.Clear() { // at rest, one chunk is too few packets to measure a loss of 1% in time
 			q.chunks = max(q.chunks, 2)
@@ -224,6 +242,9 @@ func (e *Examiner) HostAnswered(now time.Time, answer wire.Checkup) {
 	if r.padded {
 		e.paddedTook = r.first
 	}
+	if !r.padded && e.Timed != nil {
+		e.Timed(r.first)
+	}
 	// Padding only adds to a round trip. At rest every round has it, and nothing else would end a high figure.
 	if !r.padded || r.first < e.first {
 		e.first += (r.first - e.first) / 4
@@ -258,7 +279,7 @@ func (e *Examiner) RelayAnswered(now time.Time, id uint8, answer wire.Checkup) b
 		p.timed(now, now.Sub(r.sent)-r.first)
 	}
 	if int32(r.number-p.judged) > 0 {
-		p.judge(r, now.Sub(r.sent) > p.allowed(r, e.peak), e.crowded(now))
+		p.judge(r, now.Sub(r.sent) > e.allowed(p, r), e.crowded(now))
 	}
 	return p.doubtful(now)
 }
@@ -272,7 +293,7 @@ func (e *Examiner) judgeOverdue(now time.Time, p *Patient) {
 			p.judged++
 		case r == nil: // nobody answered, so the trouble is at this end
 			p.late, p.slow, p.judged = 0, 0, p.judged+1
-		case r.answered && now.Sub(r.sent) > p.allowed(r, e.peak):
+		case r.answered && now.Sub(r.sent) > e.allowed(p, r):
 			p.judge(r, true, e.crowded(now))
 		default:
 			return

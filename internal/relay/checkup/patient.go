@@ -5,16 +5,20 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/load"
+	"github.com/braid-net/braid/internal/xp"
 )
 
 const (
 	// An answer is late if it takes lateBy longer than twice the round's quickest.
 	// That is as long as the queue that hosts keep at a lane, so more would idle the lane.
 	lateBy = 20 * time.Millisecond
-	// A relay that carries half of what the best ever has, and at least haulingRate, is
-	// allowed haulingLateBy. Its queues come of its load, and the next would have them too.
-	haulingRate   = 2.5e6
+	// A relay that carries haulingShare of what the best does is allowed haulingLateBy. Its queues come
+	// of its load, and the next would have them too. It is given less by weight, and is ill only if they stay.
+	haulingShare  = 0.25
 	haulingLateBy = 150 * time.Millisecond
+	// That holds for one that is short of processors too, up to stoppedStall; or beyond, if the examiner has been full itself.
+	stoppedStall = 60 * time.Millisecond
 	// A relay is accused once half of its answers are late: after 9 small ones in a
 	// row, which is a quarter of a second, or 3 padded ones.
 	smallWeight, paddedWeight = 1.0 / 12, 1.0 / 4
@@ -87,12 +91,12 @@ func (p *Patient) doubtful(now time.Time) bool {
 }
 
 // allowed returns how long the relay may take over a round that someone has answered.
-func (p *Patient) allowed(r *round, peak float64) time.Duration {
+func (e *Examiner) allowed(p *Patient, r *round) time.Duration {
 	yardstick := 2 * r.first
 	if r.padded { // the questions leave the examiner one after another
 		yardstick = (Patients + 1) * r.first
 	}
-	if p.vitals.Rate > max(peak/2, haulingRate) && p.vitals.Stall < starvedStall {
+	if p.vitals.Rate > max(haulingShare*e.peak, load.LeastRate) && (p.vitals.Stall < stoppedStall || e.limited) {
 		return yardstick + haulingLateBy
 	}
 	return yardstick + lateBy
@@ -170,6 +174,9 @@ func (p *Patient) worthSaying(now time.Time) bool {
 
 // ill asks only half as much of a relay that is accused already.
 func (p *Patient) ill(examiner wire.Vitals) bool {
+	if noSick {
+		return false
+	}
 	bar := 1.0
 	if p.accused {
 		bar = 0.5
@@ -221,3 +228,5 @@ func (p *Patient) describe() string {
 	}
 	return slower
 }
+
+var noSick = xp.F("NOSICK", 0) > 0

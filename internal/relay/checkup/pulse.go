@@ -21,6 +21,8 @@ const (
 	lossStale   = 2 * time.Second
 	// mendTime is the longest that TCP waits to resend, before a LAN connection is given up.
 	mendTime = 4 * time.Second
+	// overflowTime is enough for TCP to resend what a full queue has dropped.
+	overflowTime = 500 * time.Millisecond
 	// sampleEvery is long enough for a rate to mean something.
 	sampleEvery = 100 * time.Millisecond
 )
@@ -30,7 +32,6 @@ type Pulse struct {
 	vitals            wire.Vitals
 	sampled, resentAt time.Time
 	mendedAt          time.Time
-	forwarded         uint64
 	peers             []peerTally
 }
 
@@ -59,6 +60,13 @@ type peerTally struct {
 // connections come back one by one, is no sign of a lossy network.
 func (p *Pulse) CutOff(now time.Time) { p.peers, p.mendedAt = p.peers[:0], now.Add(mendTime) }
 
+// Overflow says that the relay is near all that it can carry. What it resends for that is no sign either.
+func (p *Pulse) Overflow(now time.Time) {
+	if until := now.Add(overflowTime); until.After(p.mendedAt) {
+		p.mendedAt = until
+	}
+}
+
 // Count takes what became of the packets sent on one connection since the last Sample.
 func (p *Pulse) Count(now time.Time, peer mesh.Subject, delivered, resent int) {
 	if delivered == 0 || now.Before(p.mendedAt) {
@@ -77,11 +85,10 @@ func (p *Pulse) Count(now time.Time, peer mesh.Subject, delivered, resent int) {
 	}
 }
 
-// Sample takes the bytes that the relay has ever forwarded, and brings the vitals up to date.
-func (p *Pulse) Sample(now time.Time, forwarded uint64) {
+// Sample takes the rate at which the relay is forwarding, and brings the vitals up to date.
+func (p *Pulse) Sample(now time.Time, rate float64) {
 	elapsed := now.Sub(p.sampled).Seconds()
-	p.vitals.Rate = float64(forwarded-p.forwarded) / elapsed
-	p.sampled, p.forwarded = now, forwarded
+	p.sampled, p.vitals.Rate = now, rate
 
 	var all, worst peerTally
 	for _, t := range p.peers {

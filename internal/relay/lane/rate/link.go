@@ -74,14 +74,16 @@ const (
 // Trunk is what the lead knows of a link's lanes when it decides.
 type Trunk struct {
 	mesh.Policy
-	Clock   time.Duration // the site's
-	Through int64         // the first slot that some lane has yet to finish
-	RTT     time.Duration
-	Behind  bool    // this machine has lately been too busy to keep time, which lengthens every round trip
-	Sized   float64 // the rate that all its lanes together are meant for; 0 if that is not known
-	Busy    bool    // some site has work
-	Soon    bool    // a step is about to begin
-	Turn    int     // the slots by which to put off a probe, so that it measures this link and not the site's uplink
+	Clock     time.Duration // the site's
+	Through   int64         // the first slot that some lane has yet to finish
+	RTT       time.Duration
+	Ends      time.Duration // the mean queue in the relays at their ends. Each lane's own has been taken off its slots
+	Narrowest float64       // the least capacity of those relays; 0 unless one has been full
+	Behind    bool          // this machine has lately been too busy to keep time, which lengthens every round trip
+	Sized     float64       // the rate that all its lanes together are meant for; 0 if that is not known
+	Busy      bool          // some site has work
+	Soon      bool          // a step is about to begin
+	Turn      int           // the slots by which to put off a probe, so that it measures this link and not the site's uplink
 }
 
 // Link is the rate control of one direction between two sites. Make it with NewLink.
@@ -120,6 +122,7 @@ type Link struct {
 	lookedAt  time.Duration
 	mustered  int // see Muster
 
+	ends  ends
 	proof proof
 	loss  loss
 	flood flood
@@ -202,6 +205,7 @@ func (l *Link) Learn(t Trunk) {
 		}
 	}
 	l.resume(t.Clock)
+	l.ends.follow(t, t.Clock-l.trunk.Clock)
 	l.trunk, l.carried = t, false
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
@@ -284,6 +288,7 @@ func (l *Link) learn(s sample) {
 	if s.sent > 0 && s.lost == s.sent {
 		return // an outage says nothing of the link that returns
 	}
+	s = l.excuse(s)
 	wasEmpty := l.empty()
 	span := s.span + l.learnQueue(s)
 	overflowed := l.learnLoss(s)
@@ -398,7 +403,7 @@ func (l *Link) learnSpare(s sample, span time.Duration) {
 	spent := seconds(min(l.loss.passed(s.sent, s.lost), s.ordered)/l.capacity) - span
 	l.tokens = min(l.tokens-spent, l.bucket)
 	if l.tokens < 0 {
-		l.setCapacity(l.capacity * (1 - float64(l.tokens)/float64(span+l.memory()/2)))
+		l.setCapacity(min(l.capacity*(1-float64(l.tokens)/float64(span+l.memory()/2)), l.ceiling()))
 		l.tokens = 0
 	}
 	l.unused = min(max(l.unused-spent, 0), mostBucket)

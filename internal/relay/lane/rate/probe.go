@@ -183,7 +183,7 @@ func (l *Link) probeDue() bool {
 		return true
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
-	if l.pulsing() || now-l.fullAt <= probeEvery || l.ample() {
+	if l.pulsing() || now-l.fullAt <= probeEvery || l.ample() || (l.trunk.Narrowest > 0 && l.trunk.Busy) {
 		return false
 	}
 	return (l.trunk.Soon || (starved && !l.hasBucket())) && l.probe.budget.affords(now)
@@ -205,7 +205,7 @@ func (l *Link) learnProbe(s *slot) {
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
-	case !filled && l.mode != starting:
+	case (!filled || l.trunk.Narrowest > 0) && l.mode != starting: // a relay may be what slowed it
 		l.setCapacity(max(l.capacity, l.credible(rate)))
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))

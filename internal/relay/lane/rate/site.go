@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/xp"
 )
 
 // newsTime is how long other sites' rows may take to show that a step has begun.
@@ -60,7 +61,7 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 	if s.working && clock-s.beganAt < newsTime {
 		table = alike(table, site)
 	}
-	rates, holds := allot(table, site, waits)
+	rates, holds := allot(table, site, withRelays(table, waits))
 	s.out.relent(holds.out, waits[site].out, elapsed)
 	s.in.relent(holds.in, waits[site].in, elapsed)
 	for to, l := range links {
@@ -128,4 +129,18 @@ func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) boo
 // allotted returns the link's part of its uplinks, corrected by the queue that it has met since the table's news of theirs.
 func (l *Link) allotted() float64 {
 	return l.part.allowed * min(uplinkGain(max(l.queue, 0), 0)/uplinkGain(l.part.queue, 0), 1+deepHaste)
+}
+
+var relayQ = xp.F("RQ", 0.5)
+
+// withRelays adds to each site's queues the mean of its relays', half to each direction.
+func withRelays(table mesh.Table, waits []queues) []queues {
+	waits = slices.Clone(waits)
+	for i := range table {
+		for _, l := range table[i].Loads {
+			part := scale(l.Queue, relayQ/float64(max(len(table[i].Relays), 1)))
+			waits[i].out, waits[i].in = waits[i].out+part, waits[i].in+part
+		}
+	}
+	return waits
 }

@@ -26,18 +26,18 @@ type slot struct {
 	timings []mesh.Slot // the lanes' own, until it is judged
 }
 
-// settle gives the slot the queue that its median byte met. The least would be that of an idle lane's
+// settle gives the slot the queue that a share of its bytes, usually half, stayed below. The least would be that of an idle lane's
 // ping, where each machine has a queue of its own; the mean would be spoilt by one machine that stalled.
-func (s *slot) settle() {
+func (s *slot) settle(share float64) {
 	slices.SortFunc(s.timings, func(a, b mesh.Slot) int { return cmp.Compare(a.Queue, b.Queue) })
-	var half float64
+	var below float64
 	for _, lane := range s.timings {
-		half += lane.Sent / 2
+		below += lane.Sent * share
 	}
 	for _, lane := range s.timings {
 		s.Timed, s.Queue, s.Early = true, lane.Queue, lane.Early
-		half -= lane.Sent
-		if half <= 0 {
+		below -= lane.Sent
+		if below <= 0 {
 			break
 		}
 	}
@@ -99,7 +99,7 @@ func (l *Link) judge(through int64) {
 	h := &l.history
 	for end := min(max(through, h.reached-lateSlots), h.now); h.next < end; h.next++ {
 		s := h.at(h.next)
-		s.settle()
+		s.settle(l.typical())
 		if l.probe.covers(s.Number) {
 			if !l.probeIsIn() {
 				return

@@ -74,7 +74,7 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	sc := whole.Without(options.Without...)
+	sc := whole.Members()
 	work, err := workloadOf(sc, &options)
 	if err != nil {
 		return nil, err
@@ -130,7 +130,7 @@ func (r *runner) start(ctx context.Context) error {
 		return err
 	}
 	options.HostCommand = func(c *cluster.Cluster, host *cluster.Node) []string {
-		if slices.Contains(r.options.Without, host.Site) {
+		if slices.Contains(r.whole.Job.Without, host.Site) {
 			return cluster.Agents(c, host)
 		}
 		return []string{c.Binary(), "lab", "worker", host.File, filepath.Join(c.Dir(), workerSocket)}
@@ -240,6 +240,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step := record.judge()
 	step.Step, step.StartS = n, record.start.Sub(r.zero).Seconds()
 	step.FloorS = Seconds(floor.Seconds(record.scenario, r.report.Floor, step.StartS))
+	step.LeastS, step.Binding = r.least(record.scenario.Sites, step.StartS)
 	step.WANBytes, step.OverflowBytes, step.CPUSeconds = spent.carried, spent.overflow, spent.cpuSeconds
 	step.BusiestCPUSeconds = after.busiest(before, time.Second)
 	if silence := before.at.Sub(quiet.at); silence >= time.Second {

@@ -55,8 +55,6 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 	return p
 }
 
-func (*pipe) Protocol() wire.Protocol { return wire.Newest }
-
 // Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
 	w, class := p.from.world, f.Class() // before any tampering
@@ -68,7 +66,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 	}
 	p.bytes += len(f.B)
 	p.from.usage.lanOut += len(f.B)
-	if !p.pumping && p.from.ill.out == nil && p.to.ill.in == nil {
+	if !p.pumping && !p.from.ill.limits(p.from.ill.out) && !p.to.ill.limits(p.to.ill.in) {
 		p.transmit(f, 0)
 		return true
 	}

@@ -6,12 +6,14 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/rival"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/ops/least"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -25,11 +27,12 @@ var (
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
 	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
 	scenarioShape = flag.Duration("shaper", 0, "give each relay a queue of its own, and deal them shares of the link this often")
+	scenarioOmits = flag.String("without", "", "sites that the job leaves out, with commas between")
 	scenarioWatch = flag.String("watch", "", "print what is true and what is believed of this link, such as 0>1")
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
-// job, or its streams if it has no job, with no faults but sick machines, through the production lanes in virtual
+// job, or its streams if it has no job, and its faults, through the production lanes in virtual
 // time: a way to compare two policies that a busy machine cannot disturb.
 func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
@@ -39,10 +42,7 @@ func TestScenario(t *testing.T) {
 	if seed, err := strconv.ParseUint(*scenarioName, 10, 64); err == nil {
 		m = fromCorpus(seed)
 	} else {
-		m.full, err = scenario.Load(*scenarioName)
-		if err != nil {
-			t.Fatal(err)
-		}
+		m.full = loadScenario(t)
 	}
 	m.startS = *scenarioStart
 	got := m.run(t)
@@ -50,6 +50,19 @@ func TestScenario(t *testing.T) {
 		t.Logf("step %d: %v", i, step)
 	}
 	t.Logf("%v: %v", m, got)
+}
+
+// loadScenario returns the one that the flags name.
+func loadScenario(t *testing.T) *scenario.Scenario {
+	sc, err := scenario.Load(*scenarioName)
+	if err == nil && *scenarioOmits != "" {
+		sc.Job.Without = append(sc.Job.Without, strings.Split(*scenarioOmits, ",")...)
+		err = sc.Validate()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sc
 }
 
 // measurement is a scenario, and the cluster to run it on.
@@ -70,30 +83,31 @@ func (m measurement) String() string {
 
 // figures are what a measurement found.
 type figures struct {
-	sync, floor float64 // the means, in seconds
-	least       float64 // the bytes that an all-reduce needs
-	sent        mesh.Sent
-	tenants     []float64 // each one's share of its link, in steps
-	steps       []stepFigures
+	sync, least, floor float64 // the means, in seconds
+	needed             float64 // the bytes that an all-reduce needs
+	sent               mesh.Sent
+	tenants            []float64 // each one's share of its link, in steps
+	steps              []stepFigures
 }
 
 // stepFigures are one step's. Times are in seconds.
 type stepFigures struct {
-	Start, Sync, Commit, Floor float64
-	Resent                     uint64   // chunks, so far
-	Named                      []string // the machines that are said to be sick
+	Start, Sync, Commit, Least, Floor float64
+	Held                              [3]float64 // when half of the hosts held their results, nine in ten, and the last
+	Resent                            uint64     // chunks, so far
+	Named                             []string   // the machines that are said to be sick
 }
 
 func (f stepFigures) String() string {
-	return fmt.Sprintf("at %.1f s, sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Sync, f.Commit, f.Floor, f.Resent, f.Named)
+	return fmt.Sprintf("at %.1f s, held at %.2f s, sync %.2f s, commit %.2f s, least %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Held, f.Sync, f.Commit, f.Least, f.Floor, f.Resent, f.Named)
 }
 
-func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.least }
+func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.needed }
 
 func (f figures) String() string {
-	text := fmt.Sprintf("%.2f s, %.3f of the floor; bytes %.3f:", f.sync, f.sync/f.floor, f.bytes())
+	text := fmt.Sprintf("%.2f s, %.3f of the least, %.3f of the floor; bytes %.3f:", f.sync, f.sync/f.least, f.sync/f.floor, f.bytes())
 	for p, bytes := range f.sent {
-		text += fmt.Sprintf(" %v %.3f", mesh.Purpose(p), float64(bytes)/f.least)
+		text += fmt.Sprintf(" %v %.3f", mesh.Purpose(p), float64(bytes)/f.needed)
 	}
 	return text + fmt.Sprintf("; tenants %.2f", f.tenants)
 }
@@ -112,6 +126,9 @@ func (m measurement) run(t *testing.T) (got figures) {
 		cfg = cluster(len(sc.Sites), *scaleRelays, *scaleHosts)
 		cfg.laneRate = *scaleLane * bytesPerMbit
 	}
+	for i := range sc.Sites {
+		sc.Sites[i].Relays, sc.Sites[i].Hosts = cfg.relays[i], cfg.hosts[i]
+	}
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
 	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
 	s.addUplinks(sc)
@@ -120,13 +137,22 @@ func (m measurement) run(t *testing.T) (got figures) {
 	}
 	s.bootUntilReady()
 	clock := func(at time.Duration) float64 { return m.startS + max(at-traceZero, 0).Seconds() }
-	s.followTraces(sc, clock)
+	faults := s.newStriker(sc)
+	faults.followTraces(clock)
 	tenants := s.addWeather(sc)
 	s.printLink(*scenarioWatch)
 	if m.weak {
 		s.weaken(sc)
 	}
-	job := s.joinBulk()
+	var without []mesh.Site
+	for _, name := range sc.Job.Without {
+		site, _ := sc.SiteIndex(name)
+		without = append(without, mesh.Site(site))
+	}
+	job := s.joinBulk(without...)
+	shrink, err := least.Shrink(*scaleCodec, *scaleType)
+	s.expect(err == nil, "%v", err)
+	shrink *= *scenarioShare
 	job.backward = scenario.Seconds(sc.Job.BackwardS)
 	s.wait(2 * time.Second)
 	if len(tenants) > 0 {
@@ -138,6 +164,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 	}
 	traceZero = s.now
+	var beganS []float64
 	for step := range m.steps {
 		switch gap := scenario.Seconds(sc.Job.ComputeS); {
 		case step == 0:
@@ -149,8 +176,10 @@ func (m measurement) run(t *testing.T) (got figures) {
 			s.wait(min(gap, longestGap))
 		}
 		start := clock(s.now) + sc.Job.BackwardS
-		least := m.study.floor(m.full, start)
-		s.sicken(sc, step)
+		beganS = append(beganS, (s.now + job.backward).Seconds())
+		leastS := floor.Least(sc, floor.Step{StartS: start, BeganS: beganS, Members: sc.Members().Sites, Shrink: shrink}).Seconds
+		floorS := m.study.floor(m.full.Members(), start)
+		faults.schedule(step, job.backward)
 		for _, tenant := range tenants {
 			tenant.count(sc, -1, clock(s.now))
 		}
@@ -158,23 +187,24 @@ func (m measurement) run(t *testing.T) (got figures) {
 		if sc.Job.Bytes > 0 {
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
 		} else {
-			took, least = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
+			took, floorS = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
 			job.summed = s.now
 		}
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
 		}
 		got.sync += took.Seconds() / float64(m.steps)
-		got.floor += least / float64(m.steps)
-		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named()})
+		got.least += leastS / float64(m.steps)
+		got.floor += floorS / float64(m.steps)
+		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), leastS, floorS, quantiles(job.held), s.stats().Resent, s.named()})
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
 	}
-	got.least = float64(2 * int64((len(sc.Sites)-1)*m.steps) * sc.Job.Bytes)
+	got.needed = float64(2 * int64((len(job.members)-1)*m.steps) * sc.Job.Bytes)
 	if sc.Job.Bytes == 0 {
 		for _, spec := range sc.Streams {
-			got.least += float64(spec.Bytes * int64(m.steps))
+			got.needed += float64(spec.Bytes * int64(m.steps))
 		}
 	}
 	for _, p := range s.live(relayRole) {
@@ -184,6 +214,17 @@ func (m measurement) run(t *testing.T) (got figures) {
 		got.tenants = append(got.tenants, tenant.delivered/tenant.capacity)
 	}
 	return got
+}
+
+// quantiles returns the median, the 90th percentile and the greatest, in seconds.
+func quantiles(times []time.Duration) (q [3]float64) {
+	times = slices.Sorted(slices.Values(times))
+	for i, tenths := range []int{5, 9, 10} {
+		if len(times) > 0 {
+			q[i] = times[max(tenths*len(times)/10-1, 0)].Seconds()
+		}
+	}
+	return q
 }
 
 // sendStreams sends one step's streams, and returns how long the last took.
@@ -213,7 +254,8 @@ func TestAScenarioOfStreamsAloneIsMeasured(t *testing.T) {
 }
 
 // followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.
-func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) float64) {
+func (s *striker) followTraces(clock func(time.Duration) float64) {
+	sc := s.sc
 	var links []*link
 	for _, spec := range sc.Links {
 		from, to := ends(sc, spec.From, spec.To)
@@ -227,7 +269,8 @@ func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) f
 	swing = func() {
 		for i, l := range links {
 			if l.foresee(s.now) != l.capacity {
-				l.linkSpec = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
+				l.usual = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
+				s.impair(l)
 			}
 		}
 		s.after(10*time.Millisecond, swing)
@@ -273,36 +316,6 @@ func (s *script) printLink(which string) {
 	}
 	look()
 }
-
-// sicken schedules a step's faults.
-func (s *script) sicken(sc *scenario.Scenario, step int) {
-	for _, f := range sc.Faults {
-		if f.Step != step {
-			continue
-		}
-		target, err := scenario.ParseTarget(f.Targets[0])
-		s.expect(err == nil, "%v", err)
-		site := slices.IndexFunc(sc.Sites, func(site scenario.Site) bool { return site.Name == target.Site })
-		machines := s.relayAt[site]
-		if target.Kind == scenario.KindHost {
-			machines = s.hostAt[site]
-		}
-		m := machines[target.N%len(machines)]
-		begin := map[string]func(){
-			scenario.Loss:   func() { s.loseAt(m, f.Pct/100) },
-			scenario.Delay:  func() { s.delayAt(m, scenario.Milliseconds(f.Ms)) },
-			scenario.Slow:   func() { s.slow(m, f.Mbps*bytesPerMbit) },
-			scenario.Starve: func() { s.starve(m, f.Pct/100) },
-		}[f.Do]
-		s.expect(begin != nil, "the fault %q is not imitated here", f.Do)
-		s.after(scenario.Seconds(f.AfterS), begin)
-		if f.ForS > 0 {
-			s.after(scenario.Seconds(f.AfterS+f.ForS), func() { s.cure(m) })
-		}
-	}
-}
-
-const bytesPerMbit = 1e6 / 8
 
 func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	i, ok := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name)

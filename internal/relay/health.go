@@ -25,14 +25,20 @@ type health struct {
 	ids      []uint8 // scratch
 }
 
+func (h *health) vitals() wire.Vitals {
+	v, l := h.pulse.Vitals(), h.gauge.Load()
+	v.Rate, v.Capacity = l.Rate, l.Capacity
+	return v
+}
+
 func (h *health) tick(now time.Time) {
 	if h.pulse.Due(now) {
 		h.takePulse(now)
 	}
 	h.gauge.Sample(now, h.fw.taken, h.examiner.Waiting(now))
 	h.examiner.Attend(now, h.nextSiblings())
-	own := checkup.Situation{Vitals: h.pulse.Vitals(), Busy: h.member.busy, Sick: h.Sick(), Resending: h.pulse.Resending(now),
-		Loaded: h.gauge.Loaded(), Limited: h.gauge.Load().Capacity > 0}
+	own := checkup.Situation{Vitals: h.vitals(), Busy: h.member.busy, Sick: h.Sick(), Resending: h.pulse.Resending(now),
+		Loaded: h.gauge.Loaded()}
 	if question, due := h.examiner.Tick(now, own); due {
 		h.ask(now, question)
 	}
@@ -93,7 +99,7 @@ func (h *health) takeCheckup(now time.Time, c *Client, f *wire.Frame) error {
 		c.checkup.Answered(now, check)
 		h.examiner.HostAnswered(now, check)
 	default:
-		send(c, check.Answered(f, h.pulse.Vitals()))
+		send(c, check.Answered(f, h.vitals()))
 		h.tickBy(now.Add(busyTick)) // at rest there would be too few timers to see that they are late
 	}
 	return err
@@ -169,7 +175,7 @@ func (h *health) takePulse(now time.Time) {
 			}
 		}
 	}
-	h.pulse.Sample(now, h.gauge.Load().Rate)
+	h.pulse.Sample(now)
 	h.nameSlowHosts(now)
 	h.compareLanes(now)
 }

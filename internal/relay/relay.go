@@ -116,7 +116,7 @@ func (r *Relay) Plan() mesh.HeldPlan { return r.member.plan }
 func (r *Relay) Alone(now time.Time) bool { return r.member.alone(now) }
 
 // Vitals returns what the relay measures of itself.
-func (r *Relay) Vitals() wire.Vitals { return r.health.pulse.Vitals() }
+func (r *Relay) Vitals() wire.Vitals { return r.health.vitals() }
 
 // Noticed records what the link from a site has just done to packets.
 func (r *Relay) Noticed(now time.Time, from mesh.Site, defects mesh.Defects) {

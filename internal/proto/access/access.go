@@ -279,12 +279,15 @@ func (s *Set) patience() time.Duration {
 	return patience
 }
 
-// overdue allows for a question that is still on its way through this node's own slow network.
+// overdue allows for a question that is still on its way through this node's own slow network, or the queue of a relay that is full.
 func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
 	if r.asked.IsZero() || now.Sub(r.asked) <= patience {
 		return false
 	}
 	wait, _ := Backlog(r.port)
+	for _, l := range r.status {
+wait = max(wait, l.Ends)
+}
 	return now.Sub(r.asked) > patience+2*wait
 }
 

@@ -17,9 +17,11 @@ type Vitals struct {
 	Stall time.Duration // how late its timers are, on average
 	Loss  float64       `wire:"share"` // the share of what it sends on the LAN that it must send again
 	Rate  float64       // bytes a second that it forwards
+	// Capacity is the most that it can; 0 unless it has been full.
+	Capacity float64
 }
 
-const checkupSize = MessageOverhead + 15 // at most
+const checkupSize = MessageOverhead + 17 // at most
 
 // Frame encodes the checkup, followed by padding zeros.
 func (c Checkup) Frame(padding int) *Frame {

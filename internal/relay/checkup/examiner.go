@@ -102,7 +102,7 @@ type Examiner struct {
 	peak       float64
 	stalledAt  time.Time // when its own timers were last late
 	ticked     time.Time
-	limited    bool
+	own        Situation // as of then
 }
 
 // Attend sets which relays to examine. One that is left out is forgotten.
@@ -155,14 +155,13 @@ type Situation struct {
 	Busy      bool // there is traffic
 	Sick      bool // in its siblings' opinion
 	Loaded    bool // it has a queue, or may soon
-	Limited   bool // it has been full, so it may have no room for a sibling's load
 	Resending bool // it has lately lost a packet
 }
 
 // Tick brings the patients up to date, and returns a question if one is due.
 func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	elapsed := min(now.Sub(e.ticked), restEvery)
-	e.ticked, e.limited = now, own.Limited
+	e.ticked, e.own = now, own
 	e.peak = max(e.peak*math.Exp(-elapsed.Seconds()/peakLife.Seconds()), own.Vitals.Rate)
 	if own.Vitals.Stall >= crowdedStall {
 		e.stalledAt = now
@@ -198,7 +197,7 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	}
 	e.latest++
 	q.round = e.latest
-	if (doubtful || !own.Busy) && !own.Loaded && now.Sub(e.padded) >= max(paddedEvery, min(paddedRest*e.paddedTook, longestRest)) {
+	if (doubtful || !own.Busy) && e.mayPad() && now.Sub(e.padded) >= max(paddedEvery, min(paddedRest*e.paddedTook, longestRest)) {
 		q.chunks, e.padded = e.nextPadding(), now
 		if own.Resending && !own.Busy && e.Clear() { // at rest, one chunk is too few packets to measure a loss of 1% in time
 			q.chunks = max(q.chunks, 2)
@@ -206,6 +205,17 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	}
 	e.rounds[e.latest%keptRounds] = round{number: e.latest, sent: now, padded: q.chunks > 0}
 	return q, true
+}
+
+// mayPad keeps padding from relays that are short of capacity, for which it would be one more load.
+func (e *Examiner) mayPad() bool {
+	return !e.own.Loaded && (e.own.Vitals.Capacity == 0 || slices.ContainsFunc(e.patients, func(p *Patient) bool { return !e.needs(p) }))
+}
+
+// needs reports whether the site could ill spare a relay: the examiner has little room itself, and the relay is not far weaker.
+func (e *Examiner) needs(p *Patient) bool {
+	own := e.own.Vitals
+	return (own.Capacity > 0 || e.own.Loaded) && (p.vitals.Capacity == 0 || p.vitals.Capacity > haulingShare*max(own.Capacity, own.Rate))
 }
 
 // nextPadding tests the accused harder for as long as they show nothing wrong.

@@ -16,8 +16,8 @@ const (
 	// A relay that carries haulingShare of what the best does is allowed haulingLateBy. Its queues come
 	// of its load, and the next would have them too. It is given less by weight, and is ill only if they stay.
 	haulingShare  = 0.25
-	haulingLateBy = 150 * time.Millisecond
-	// That holds for one that is short of processors too, up to stoppedStall; or beyond, if the examiner has been full itself.
+	haulingLateBy = 230 * time.Millisecond
+	// That holds for one that is short of processors too, up to stoppedStall.
 	stoppedStall = 60 * time.Millisecond
 	// A relay is accused once half of its answers are late: after 9 small ones in a
 	// row, which is a quarter of a second, or 3 padded ones.
@@ -96,7 +96,7 @@ func (e *Examiner) allowed(p *Patient, r *round) time.Duration {
 	if r.padded { // the questions leave the examiner one after another
 		yardstick = (Patients + 1) * r.first
 	}
-	if p.vitals.Rate > max(haulingShare*e.peak, load.LeastRate) && (p.vitals.Stall < stoppedStall || e.limited) {
+	if e.needs(p) || (p.vitals.Rate > max(haulingShare*e.peak, load.LeastRate) && p.vitals.Stall < stoppedStall) {
 		return yardstick + haulingLateBy
 	}
 	return yardstick + lateBy

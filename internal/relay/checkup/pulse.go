@@ -35,7 +35,7 @@ type Pulse struct {
 	peers             []peerTally
 }
 
-// Vitals returns the last measurements.
+// Vitals returns the last measurements, of loss and timers.
 func (p *Pulse) Vitals() wire.Vitals { return p.vitals }
 
 // Woke records how late a timer was.
@@ -85,10 +85,10 @@ func (p *Pulse) Count(now time.Time, peer mesh.Subject, delivered, resent int) {
 	}
 }
 
-// Sample takes the rate at which the relay is forwarding, and brings the vitals up to date.
-func (p *Pulse) Sample(now time.Time, rate float64) {
+// Sample brings the loss up to date.
+func (p *Pulse) Sample(now time.Time) {
 	elapsed := now.Sub(p.sampled).Seconds()
-	p.sampled, p.vitals.Rate = now, rate
+	p.sampled = now
 
 	var all, worst peerTally
 	for _, t := range p.peers {

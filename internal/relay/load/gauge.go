@@ -75,7 +75,8 @@ func (g *Gauge) Sample(now time.Time, taken uint64, unanswered time.Duration) {
 	bytes *= min(float64(longestSample)/float64(elapsed), 1)
 	g.sampledAt, g.taken, elapsed = now, taken, min(elapsed, longestSample)
 	if l.Rate < LeastRate {
-		l.Queue, g.full, g.fullBytes, g.trips = 0, 0, 0, [2]time.Duration{}
+		l.Queue, g.trips = 0, [2]time.Duration{}
+		g.learnSpare(elapsed, 1)
 		return
 	}
 	// A machine that was stopped is late once. A queue delays the next answer too.

@@ -88,13 +88,17 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	// Few fast lanes cost less than many slow ones, and a chunk crosses one sooner. Lanes hold no state
 	// of the link's, so the width can follow its capacity. The slack only keeps it from flickering.
 	const slack = 1.5
+	sized := link.Capacity
+	if lanes.narrowest > 0 {
+		sized *= sizeGain
+	}
 	need := func(rate float64) (n int) {
 		for ; rate > 0 && n < len(lanes.ends); n++ { // a relay must have room for what comes back
 			rate -= mesh.Lesser(ld.cfg.LaneRate*lanes.ends[n].Weight, lanes.ends[n].Capacity/2)
 		}
 		return n
 	}
-	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
+	width := min(max(need(sized), min(int(last.Width), need(slack*sized)), 1), lanes.working, math.MaxUint8)
 	link.Width = uint8(width)
 	// Lanes that the trunk has just lost have their queues to send, and hosts may have turned to others.
 	sending := lanes.sending
@@ -162,3 +166,5 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 }
 
 var laneGain = xp.F("LG", 1)
+
+var sizeGain = xp.F("SZ", 1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+"github.com/braid-net/braid/internal/xp"
 )
 
 // Trunk returns the relays for which carries is true, in the order in which
@@ -92,7 +93,7 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
 			tie = spread(s.salt+s.picks, r)
 		}
-		wait := l.Ends.Seconds() + l.Wait.Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		wait := price*l.Ends.Seconds() + l.Wait.Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
 		if r.freeAt[to].After(s.checked) {
 			wait += r.freeAt[to].Sub(s.checked).Seconds()
 		}
@@ -115,3 +116,5 @@ func mix(a, b uint32) uint32 {
 	x := a * b * 0x9e3779b9
 	return (x ^ x>>15) * 0x85ebca6b
 }
+
+var price = xp.F("PRICE", 1)

@@ -25,8 +25,9 @@ type ends struct {
 	queue time.Duration
 	noise time.Duration // what they may add to a packet's delay, beyond the queue that they have told of
 	// News of a far relay's queue comes after the packets that met it, so a fall in capacity can be undone for a while.
-	before float64
-	until  time.Duration
+	before  float64
+	pulsing bool // it had tenants then
+	until   time.Duration
 }
 
 func (e *ends) follow(t Trunk, elapsed time.Duration) {
@@ -49,11 +50,11 @@ func (l *Link) excuse(s sample) sample {
 	switch recent := l.trunk.Clock <= e.until; {
 	case e.queued() && recent:
 		l.setCapacity(max(l.capacity, e.before))
-		if l.mode == testing {
+		if l.pulsing() && !e.pulsing {
 			l.become(own)
 		}
 	case !e.queued() && (!recent || l.capacity > e.before):
-		e.before, e.until = l.capacity, l.trunk.Clock+slowMemory
+		e.before, e.pulsing, e.until = l.capacity, l.mode == shared, l.trunk.Clock+slowMemory
 	}
 	return s
 }
@@ -73,4 +74,13 @@ func (l *Link) typical() float64 {
 		return lowShare
 	}
 	return 0.5
+}
+
+var lagGain = xp.F("LAG", 0)
+
+func (l *Link) lag() time.Duration {
+	if l.trunk.Narrowest == 0 {
+		return 0
+	}
+	return scale(l.ends.queue+seconds(4*wire.ChunkSize/l.trunk.Narrowest), lagGain)
 }

@@ -443,7 +443,7 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 // lookAtRest takes a queue that a trickle has met. A long one is not Braid's, so a step can claim its share from the start.
 func (l *Link) lookAtRest() {
 	// Other links' probes fill an uplink for a moment, and their work for longer.
-	if (l.trunk.Clock-l.lookedAt).Abs() < lookEvery || (l.trunk.Busy && l.part != part{}) {
+	if (l.trunk.Clock-l.lookedAt).Abs() < lookEvery || (l.trunk.Busy && (l.part != part{} || l.ends.noise > noQueue)) {
 		return
 	}
 	l.sightings, l.lookedAt = max(l.sightings-1, 0), l.trunk.Clock
@@ -498,7 +498,7 @@ func (l *Link) Carried(t Trunk, rate float64, full bool) {
 // Describe returns the link as the table has it, given the share of its bytes that are frames.
 func (l *Link) Describe(payload float64) mesh.Link {
 	yield := payload * (1 - l.loss.chance)
-	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter, Loss: l.loss.chance, Capacity: l.capacity * yield}
+	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter + l.lag(), Loss: l.loss.chance, Capacity: l.capacity * yield}
 	l.yield, link.QueueMs = yield, uint8(min(max(l.queue-l.jitter/3, 0).Milliseconds(), math.MaxUint8))
 	if link.Full {
 		link.Wait = max(l.queue, 0)

@@ -26,8 +26,8 @@ type health struct {
 }
 
 func (h *health) vitals() wire.Vitals {
-	v, l := h.pulse.Vitals(), h.gauge.Load()
-	v.Rate, v.Capacity = l.Rate, l.Capacity
+	v := h.pulse.Vitals()
+	v.Rate, v.Capacity = h.gauge.Rate(), h.gauge.Load().Capacity
 	return v
 }
 

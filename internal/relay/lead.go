@@ -37,9 +37,10 @@ type lead struct {
 	soon   bool
 	spread spread
 
-	uplinks rate.Site
-	balance load.Balance
-	movedAt time.Time // when a row last did, at rest
+	uplinks   rate.Site
+	balance   load.Balance
+	shortages load.Shortages
+	movedAt   time.Time // when a row last did, at rest
 
 	// The links as another relay has them that leads too, because the two cannot hear each other.
 	rivalLinks []mesh.Link

@@ -119,6 +119,13 @@ func (r *Relay) Alone(now time.Time) bool { return r.member.alone(now) }
 // Vitals returns what the relay measures of itself.
 func (r *Relay) Vitals() wire.Vitals { return r.health.vitals() }
 
+// Load returns how near the relay is to all that it can carry, and the weight that its lead gives it.
+func (r *Relay) Load() mesh.RelayLoad {
+	l := r.gauge.Load()
+	l.ID, l.Spared = r.cfg.ID, r.rows[r.cfg.Site].RelayLoad(r.cfg.ID).Spared
+	return l
+}
+
 // Noticed records what the link from a site has just done to packets.
 func (r *Relay) Noticed(now time.Time, from mesh.Site, defects mesh.Defects) {
 	r.outlets[from].noticed(now, defects)

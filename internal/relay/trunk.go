@@ -12,7 +12,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
-	"github.com/braid-net/braid/internal/xp"
 )
 
 // siteReports is the latest report of each live relay, by ID.
@@ -22,7 +21,7 @@ type siteReports [mesh.MaxRelays]*wire.Report
 func (ld *lead) takeFeedback(now time.Time, relay uint8, lanes []mesh.Feedback) {
 	for to, f := range lanes {
 		if link := ld.links[to]; link != nil && len(f.Slots) > 0 {
-			queue := time.Duration(laneGain * float64(ld.endsOf(now, relay, mesh.Site(to), f.Partner).Queue))
+			queue := ld.endsOf(now, relay, mesh.Site(to), f.Partner).Queue
 			for i := range f.Slots { // what its packets waited in relays is not the link's
 				f.Slots[i].Queue -= min(queue, max(f.Slots[i].Queue, 0))
 			}
@@ -88,17 +87,13 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	// Few fast lanes cost less than many slow ones, and a chunk crosses one sooner. Lanes hold no state
 	// of the link's, so the width can follow its capacity. The slack only keeps it from flickering.
 	const slack = 1.5
-	sized := link.Capacity
-	if lanes.narrowest > 0 {
-		sized *= sizeGain
-	}
 	need := func(rate float64) (n int) {
 		for ; rate > 0 && n < len(lanes.ends); n++ { // a relay must have room for what comes back
 			rate -= mesh.Lesser(ld.cfg.LaneRate*lanes.ends[n].Weight, lanes.ends[n].Capacity/2)
 		}
 		return n
 	}
-	width := min(max(need(sized), min(int(last.Width), need(slack*sized)), 1), lanes.working, math.MaxUint8)
+	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
 	link.Width = uint8(width)
 	// Lanes that the trunk has just lost have their queues to send, and hosts may have turned to others.
 	sending := lanes.sending
@@ -164,7 +159,3 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 	}
 	return sum
 }
-
-var laneGain = xp.F("LG", 1)
-
-var sizeGain = xp.F("SZ", 1)

@@ -4,20 +4,34 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // weighRelays puts the relays' loads in the site's new row, and returns what they can carry together.
 func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) (limit mesh.Uplink) {
-	var loads []mesh.RelayLoad
+	var loads, sick []mesh.RelayLoad
 	for _, id := range row.Relays {
+		l := reports[id].Load
+		l.ID, l.Spared = id, 0
 		if !slices.Contains(ld.sick, id) {
-			l := reports[id].Load
-			l.ID, l.Spared = id, 0
 			loads = append(loads, l)
+		} else if l.Queue > 0 { // it carries nothing new, but its lanes are still telling of that
+			sick = append(sick, mesh.RelayLoad{ID: id, Queue: l.Queue})
 		}
 	}
 	row.Loads, limit = ld.balance.Weigh(now, loads, ld.Table(now), ld.cfg.Site)
+	row.Loads = append(row.Loads, sick...)
 	ld.rows[ld.cfg.Site].Loads = row.Loads // the trunks are paced by the weights that go out with those paces
+
+	weak, full := ld.shortages.Review(now, row.Loads, limit, len(loads), ld.member.busy)
+	for _, l := range weak {
+		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelayWeak, Subject: mesh.RelaySubject(ld.cfg.Site, l.ID),
+			Detail: "can carry far less than its siblings"})
+	}
+	if full {
+		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelaysFull, Subject: mesh.Subject{Role: mesh.WholeSite, Site: ld.cfg.Site},
+			Detail: "has more traffic than its relays can carry"})
+	}
 	return limit
 }

@@ -120,7 +120,7 @@ type Set struct {
 	self        *Relay   // nil unless this node is one of them
 	widths      []int    // by far site
 	salt        uint32   // see tieBreak
-picks uint32 // changes with each Pick
+	picks       uint32   // changes with each Pick
 	changes     uint64
 	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
@@ -286,8 +286,8 @@ func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
 	}
 	wait, _ := Backlog(r.port)
 	for _, l := range r.status {
-wait = max(wait, l.Ends)
-}
+		wait = max(wait, l.Ends)
+	}
 	return now.Sub(r.asked) > patience+2*wait
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-"github.com/braid-net/braid/internal/xp"
 )
 
 // Trunk returns the relays for which carries is true, in the order in which
@@ -68,7 +67,6 @@ func (s *Set) Up(to mesh.Site) bool {
 	return false
 }
 
-// Rate returns the bytes a second that this node can expect of a trunk, given
 // who else is using it.
 func (s *Set) Rate(to mesh.Site) float64 {
 	var rate float64
@@ -93,7 +91,7 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
 			tie = spread(s.salt+s.picks, r)
 		}
-		wait := price*l.Ends.Seconds() + l.Wait.Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		wait := (l.Ends+l.Wait).Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
 		if r.freeAt[to].After(s.checked) {
 			wait += r.freeAt[to].Sub(s.checked).Seconds()
 		}
@@ -116,5 +114,3 @@ func mix(a, b uint32) uint32 {
 	x := a * b * 0x9e3779b9
 	return (x ^ x>>15) * 0x85ebca6b
 }
-
-var price = xp.F("PRICE", 1)

@@ -25,6 +25,8 @@ var (
 	JobStalled  = define("job_stalled", Error, "see to the host that it names, and to anything else that braid status lists")
 	SiteLeftOut = define("site_left_out", Warning, "the others go on; to bring it back, start its ranks again with the same job name")
 	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
+	RelayWeak   = define("relay_weak", Warning, "it is given less; check its card, its processors and what else runs there")
+	RelaysFull  = define("relays_full", Warning, "steps take longer in proportion; add relays, or give them faster cards or more processors")
 	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
 	Unwarranted = define("unwarranted", Warning, "check that relay's disk; if that is sound, revoke its key")
 	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")

@@ -174,7 +174,7 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 		if own.Vitals.Stall >= starvedStall || own.Vitals.Loss > accusedLoss || e.first > fitWithin || knownSlow {
 			p.late, p.slow = 0, 0
 		}
-		p.review(now, elapsed, own.Vitals)
+		p.review(now, elapsed, own.Vitals, e.needs(p))
 		doubtful = doubtful || p.doubtful(now)
 	}
 	closely, every := own.Busy || doubtful || own.Resending, busyEvery
@@ -215,7 +215,7 @@ func (e *Examiner) mayPad() bool {
 // needs reports whether the site could ill spare a relay: the examiner has little room itself, and the relay is not far weaker.
 func (e *Examiner) needs(p *Patient) bool {
 	own := e.own.Vitals
-	return (own.Capacity > 0 || e.own.Loaded) && (p.vitals.Capacity == 0 || p.vitals.Capacity > haulingShare*max(own.Capacity, own.Rate))
+	return (own.Capacity > 0 || e.own.Loaded) && (p.vitals.Capacity == 0 || p.vitals.Capacity > neededShare*max(own.Capacity, own.Rate))
 }
 
 // nextPadding tests the accused harder for as long as they show nothing wrong.

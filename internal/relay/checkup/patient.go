@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/load"
 	"github.com/braid-net/braid/internal/xp"
@@ -15,7 +16,8 @@ const (
 	lateBy = 20 * time.Millisecond
 	// A relay that carries haulingShare of what the best does is allowed haulingLateBy. Its queues come
 	// of its load, and the next would have them too. It is given less by weight, and is ill only if they stay.
-	haulingShare  = 0.25
+	// One that has over neededShare of the examiner's capacity is allowed as much, if the examiner has little room.
+	neededShare   = mesh.LeastWeight
 	haulingLateBy = 230 * time.Millisecond
 	// That holds for one that is short of processors too, up to stoppedStall.
 	stoppedStall = 60 * time.Millisecond
@@ -125,14 +127,14 @@ func (p *Patient) timed(now time.Time, delay time.Duration) {
 }
 
 // review decides whether the relay stands accused.
-func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vitals) {
+func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vitals, needed bool) {
 	if p.Silent(now) {
 		*p = Patient{ID: p.ID, heard: p.heard, judged: p.judged}
 		return
 	}
 	if !p.ill(examiner) {
 		p.evidence = max(p.evidence-elapsed/2, 0)
-		if now.Sub(p.illAt) >= firstHold<<p.relapses {
+		if now.Sub(p.illAt) >= firstHold<<p.relapses || (needed && p.vitals.Capacity > 0) { // it was only full
 			p.accused = false
 		}
 		if !p.accused || p.evidence == 0 {
@@ -174,9 +176,6 @@ func (p *Patient) worthSaying(now time.Time) bool {
 
 // ill asks only half as much of a relay that is accused already.
 func (p *Patient) ill(examiner wire.Vitals) bool {
-	if noSick {
-		return false
-	}
 	bar := 1.0
 	if p.accused {
 		bar = 0.5
@@ -229,4 +228,4 @@ func (p *Patient) describe() string {
 	return slower
 }
 
-var noSick = xp.F("NOSICK", 0) > 0
+var haulingShare = xp.F("HS", 0.5)

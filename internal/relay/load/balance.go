@@ -9,22 +9,21 @@ import (
 	"github.com/braid-net/braid/internal/xp"
 )
 
-var (
+const (
 	// Relays within evenShare of the fittest carry as much as it does, since their capacities are known no better.
-	evenShare = xp.F("EVEN", 0.75)
-	// One that has never been full is taken to have room for untriedGain times the most that it has lately carried.
-	untriedGain = xp.F("UNT", 1.25)
-	// That most fades over peakMemory of work.
+	evenShare = 0.75
+	// The most that a relay has carried fades over peakMemory of work.
 	peakMemory = 2 * time.Second
-	// Weights move over shiftTime, which is longer than their effect takes to show.
-	shiftTime = ms("SHIFT", 200)
+	// Weights move over shiftTime, which is about as long as their effect takes to show.
+	shiftTime = 200 * time.Millisecond
 	// Together relays are given useShare of their capacities, since chunks do not come to them evenly.
-	useShare = xp.F("USE", 0.9)
+	useShare = 0.95
 	// Each direction keeps what it has used over wayMemory.
-	wayMemory = ms("WM", 200)
-	noWeights = xp.F("NOW", 0) > 0
-	noUplink  = xp.F("NOU", 0) > 0
+	wayMemory = 200 * time.Millisecond
 )
+
+// One that has never been full is taken to have room for untriedGain times that most, or likelyGain if most of its siblings have been.
+var untriedGain, likelyGain = xp.F("UNT", 2), 1.25
 
 // Balance is a lead's sharing of traffic among its site's relays. The zero value is that of a new lead.
 type Balance struct {
@@ -50,29 +49,30 @@ func (b *Balance) Weigh(now time.Time, loads []mesh.RelayLoad, table mesh.Table,
 	if rate > LeastRate {
 		fading -= weight(elapsed, peakMemory)
 	}
+	gain := untriedGain
 	var usual float64 // for a relay that has not been full, if most have
 	if 2*len(measured) > len(loads) {
 		slices.Sort(measured)
-		usual = measured[len(measured)/2]
+		usual, gain = measured[len(measured)/2], likelyGain
 	}
 	capacities, total := make([]float64, len(loads)), 0.0
 	for i, l := range loads {
 		b.peaks[l.ID] = max(fading*b.peaks[l.ID], l.Rate)
-		capacities[i] = cmp.Or(l.Capacity, max(usual, untriedGain*b.peaks[l.ID]))
+		capacities[i] = cmp.Or(l.Capacity, max(usual, gain*b.peaks[l.ID]))
 		total += capacities[i]
 	}
 	slices.Sort(capacities)
 	for _, l := range loads {
-		if fittest := capacities[len(capacities)*3/4]; l.Capacity > 0 && !noWeights {
+		if fittest := capacities[len(capacities)*3/4]; l.Capacity > 0 {
 			spared := 1 - min(max(l.Capacity/(evenShare*fittest), mesh.LeastWeight), 1)
 			l.Spared = table[site].RelayLoad(l.ID).Spared
-			l.Spared += (spared - l.Spared) * weight(elapsed, shiftTime)
+			l.Spared = max(l.Spared+(spared-l.Spared)*weight(elapsed, shiftTime), xp.F("JUMP", 2)*spared-1)
 		}
 		if l.Capacity > 0 || l.Queue > mesh.NoRelayQueue {
 			told = append(told, l)
 		}
 	}
-	if usual == 0 || noUplink {
+	if usual == 0 {
 		total = 0
 	}
 	return told, b.divide(useShare*total, table.Outbound(site).Rate, table.Inbound(site).Rate, elapsed)

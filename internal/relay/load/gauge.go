@@ -16,46 +16,53 @@ import (
 	"github.com/braid-net/braid/internal/xp"
 )
 
-func ms(n string, d float64) time.Duration { return time.Duration(xp.F(n, d) * 1e6) }
-
-var (
-	// A relay is full while its queue is over fullQueue and the time of burstChunks. Hosts send whole chunks, so on a slow card that many wait at any load.
-	fullQueue   = ms("FULLQ", 15)
-	burstChunks = xp.F("BC", 2)
-	// It must be so for fullTime, which outlasts the burst with which a step begins.
-	fullTime = ms("FT", 150)
-	// The rate is averaged over rateMemory, and the queue over queueMemory. The capacity falls to the rate within followMemory.
-	rateMemory   = ms("RM", 250)
-	queueMemory  = ms("QM", 100)
-	followMemory = ms("FM", 400)
-	// While a relay carries pressedShare of its capacity and has room, that grows by itself in growTime, and faster the longer it has.
-	pressedShare = xp.F("PRESS", 0.5)
-	growTime     = ms("GROW", 4000)
-)
-
 const (
-	// A capacity is forgotten once it has grown to disproved times what a queue last showed.
-	disproved = 2
-	// LeastRate is a few chunks in rateMemory. A queue at less than that is no sign of load.
+	// A relay is full while its queue is over fullQueue and the time of burstChunks. Hosts send whole chunks, so on a slow card that many wait at any load.
+	fullQueue   = 15 * time.Millisecond
+	burstChunks = 2
+	// It must be so for fullTime, which outlasts the burst with which a step begins.
+	fullTime = 100 * time.Millisecond
+	// The rate is averaged over rateMemory, and the queue over queueMemory. The capacity falls to the rate within followMemory.
+	rateMemory   = 250 * time.Millisecond
+	quickMemory  = 60 * time.Millisecond
+	queueMemory  = 100 * time.Millisecond
+	followMemory = 400 * time.Millisecond
+
+	// While a relay carries pressedShare of its capacity and has room, that grows by itself in growTime, and faster the longer it is calm.
+	pressedShare = 0.6
+	growTime     = 4 * time.Second
+	// It is forgotten at disproved times what a queue last showed, or after capacityLife with no such queue.
+	disproved    = 2
+	capacityLife = 5 * time.Minute
+
+	// LeastRate is two chunks in rateMemory. A queue at less than that is no sign of load.
 	LeastRate = 8 * wire.ChunkSize
 	// Samples are at least sampleEvery apart. One after a rest counts for no more than longestSample.
 	sampleEvery, longestSample = 20 * time.Millisecond, 100 * time.Millisecond
 )
 
+var doubt, tried = xp.F("DOUBT", 2), xp.F("TRIED", 0.2)
+
 // Gauge measures one relay. The zero value has never been full.
 type Gauge struct {
 	load      mesh.RelayLoad
 	taken     uint64
+	quick     float64 // the rate, over quickMemory
 	sampledAt time.Time
 	trips     [2]time.Duration // the last two
 
 	full, calm time.Duration // for which it has been either
 	fullBytes  float64       // taken in the first of those
 	shown      float64       // the capacity when a queue last bore it out
+	shownAt    time.Time
+	shownFor   time.Duration // in all
 }
 
 // Load returns the last measurements.
 func (g *Gauge) Load() mesh.RelayLoad { return g.load }
+
+// Rate returns what the relay is carrying: Load has that too, but is slower to see it fall.
+func (g *Gauge) Rate() float64 { return min(g.load.Rate, collapse*g.quick) }
 
 // Loaded reports whether the relay has a queue, or is near a load at which it has had one.
 func (g *Gauge) Loaded() bool {
@@ -71,6 +78,7 @@ func (g *Gauge) Sample(now time.Time, taken uint64, unanswered time.Duration) {
 	if elapsed < sampleEvery {
 		return
 	}
+	g.quick += (bytes/elapsed.Seconds() - g.quick) * weight(elapsed, quickMemory)
 	l.Rate += (bytes/elapsed.Seconds() - l.Rate) * weight(elapsed, rateMemory)
 	bytes *= min(float64(longestSample)/float64(elapsed), 1)
 	g.sampledAt, g.taken, elapsed = now, taken, min(elapsed, longestSample)
@@ -101,11 +109,15 @@ func (g *Gauge) learnFull(elapsed time.Duration, bytes float64) {
 	if g.full > rateMemory {
 		rate = l.Rate
 	}
+	if sudden := collapse * g.fullBytes / g.full.Seconds(); sudden < rate && g.full <= rateMemory && sud > 0 { // the average is still of the time before
+		rate = sudden
+		l.Capacity = min(l.Capacity, rate)
+	}
 	if l.Capacity == 0 || rate > l.Capacity {
 		l.Capacity = rate
 	}
 	l.Capacity += (rate - l.Capacity) * weight(elapsed, followMemory)
-	g.shown = l.Capacity
+	g.shown, g.shownAt, g.shownFor = l.Capacity, g.sampledAt, max(g.shownFor+elapsed, g.full)
 }
 
 // learnSpare takes a sample in which the queue left so much room, from 0 to 1.
@@ -113,15 +125,21 @@ func (g *Gauge) learnSpare(elapsed time.Duration, room float64) {
 	const calmRoom, calmGain = 0.75, 4
 	l := &g.load
 	g.full, g.fullBytes = 0, 0
-	if l.Capacity == 0 || l.Rate < pressedShare*l.Capacity {
+	if g.sampledAt.Sub(g.shownAt) > capacityLife {
+		l.Capacity, g.shownFor = 0, 0
+	}
+	if l.Capacity == 0 || l.Rate < tried*l.Capacity {
 		return
 	}
 	g.calm += elapsed
 	if room < calmRoom {
-		g.calm = 0
+		g.calm = max(g.calm-scale(elapsed, xp.F("BACK", 100)), 0)
 	}
-	l.Capacity = max(l.Capacity*(1+(room*room+calmGain*g.calm.Seconds())*weight(elapsed, growTime)), l.Rate)
-	if l.Capacity > disproved*g.shown && g.calm > fullTime {
+	if l.Rate > pressedShare*l.Capacity {
+		l.Capacity = max(l.Capacity*(1+(room*room+calmGain*g.calm.Seconds())*weight(elapsed, growTime)), l.Rate)
+	}
+	// One short queue may have been a hiccup, and must not hold the site back for long.
+	if (l.Capacity > disproved*g.shown && g.calm > fullTime) || g.calm > scale(g.shownFor, doubt) {
 		l.Capacity = 0
 	}
 }
@@ -132,3 +150,5 @@ func weight(span, memory time.Duration) float64 { return 1 - math.Exp(-float64(s
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+var collapse, sud = xp.F("COL", 1.25), xp.F("SUD", 1)

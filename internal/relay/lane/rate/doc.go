@@ -27,6 +27,7 @@
 //
 //	meter.go    one lane's packets: their queue, their loss, and the pace that it was told
 //	link.go     the modes, the capacity and the rate
+//	ends.go     what is put down to the relays at its two ends
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
 //	flood.go    a link whose queue has grown to seconds

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/xp"
 )
 
 // newsTime is how long other sites' rows may take to show that a step has begun.
@@ -14,12 +13,13 @@ const newsTime = 200 * time.Millisecond
 
 // Site is what a site's links have in common: an uplink in each direction. The zero value is that of a new lead.
 type Site struct {
-	out, in uplink
-	joint   jointProbe
-	at      time.Duration // on the site's clock; 0 before the first decision
-	working bool
-	beganAt time.Duration                // its present work
-	far     [mesh.MaxSites]time.Duration // for which each site's inbound queue has been long
+	out, in    uplink
+	joint      jointProbe
+	at         time.Duration // on the site's clock; 0 before the first decision
+	working    bool
+	relayQueue time.Duration                // for which a queue that all links meet may yet be one of its relays'
+	beganAt    time.Duration                // its present work
+	far        [mesh.MaxSites]time.Duration // for which each site's inbound queue has been long
 }
 
 // part is what a link is told of the uplinks at its two ends.
@@ -36,14 +36,18 @@ type part struct {
 func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stated mesh.Uplink, links []*Link) {
 	row, busy := &table[site], table.Busy()
 	if s.at == 0 {
-		s.out.resume(row.Uplink.Out, stated.Out)
-		s.in.resume(row.Uplink.In, stated.In)
+		s.out.resume(row.Uplink.Out, stated.Out, table.Outbound(site))
+		s.in.resume(row.Uplink.In, stated.In, table.Inbound(site))
 	}
 	elapsed := min(max(clock-s.at, 0), slowMemory)
 	s.at = clock
-	s.out.observe(table.Outbound(site), elapsed)
-	s.in.observe(table.Inbound(site), elapsed)
-	s.probeJointly(row, links, !busy && stated.Out == 0)
+	s.relayQueue = max(s.relayQueue-elapsed, 0)
+	if slices.ContainsFunc(row.Loads, func(l mesh.RelayLoad) bool { return l.Queue > longQueue }) {
+		s.relayQueue = 2 * slowMemory
+	}
+	s.out.observe(table.Outbound(site), elapsed, s.relayQueue > 0)
+	s.in.observe(table.Inbound(site), elapsed, s.relayQueue > 0)
+	s.probeJointly(row, links, !busy && stated.Out == 0 && len(row.Loads) == 0) // one weak relay would slow every link's part
 	row.Uplink = mesh.Uplink{Out: s.out.within(stated.Out), In: s.in.within(stated.In)}
 
 	var pressed mesh.SiteSet
@@ -61,7 +65,7 @@ func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stat
 	if s.working && clock-s.beganAt < newsTime {
 		table = alike(table, site)
 	}
-	rates, holds := allot(table, site, withRelays(table, waits))
+	rates, holds := allot(table, site, waits)
 	s.out.relent(holds.out, waits[site].out, elapsed)
 	s.in.relent(holds.in, waits[site].in, elapsed)
 	for to, l := range links {
@@ -129,18 +133,4 @@ func (l *Link) awaitsSiblings(s sample, span time.Duration, overflowed bool) boo
 // allotted returns the link's part of its uplinks, corrected by the queue that it has met since the table's news of theirs.
 func (l *Link) allotted() float64 {
 	return l.part.allowed * min(uplinkGain(max(l.queue, 0), 0)/uplinkGain(l.part.queue, 0), 1+deepHaste)
-}
-
-var relayQ = xp.F("RQ", 0.5)
-
-// withRelays adds to each site's queues the mean of its relays', half to each direction.
-func withRelays(table mesh.Table, waits []queues) []queues {
-	waits = slices.Clone(waits)
-	for i := range table {
-		for _, l := range table[i].Loads {
-			part := scale(l.Queue, relayQ/float64(max(len(table[i].Relays), 1)))
-			waits[i].out, waits[i].in = waits[i].out+part, waits[i].in+part
-		}
-	}
-	return waits
 }

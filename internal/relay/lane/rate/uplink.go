@@ -48,8 +48,8 @@ type uplink struct {
 
 func (u *uplink) believe(capacity float64) { u.capacity, u.shown = capacity, capacity }
 
-// observe takes the load that there has been for some time.
-func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
+// observe takes the load that there has been for some time, and whether the site's relays explain its queue.
+func (u *uplink) observe(load mesh.Load, elapsed time.Duration, relays bool) {
 	if load.Rate > u.quick { // the first look of a rest shows the last moment of the work, which must not count for the whole rest
 		elapsed = min(elapsed, 2*decideTime)
 	}
@@ -62,6 +62,8 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
 	u.idle = u.doubted && u.capacity > slowedShare*load.Capacity
 	u.queued = lasted(u.queued, elapsed, load, u.capacity)
 	switch {
+	case relays && (u.capacity == 0 || (u.doubted && u.queued > 0)):
+		u.believe(0)
 	case u.capacity == 0:
 		if u.queued >= foundTime && u.queued <= quietTime && u.quick > u.highest/2 {
 			u.believe(max(u.highest, burstShare*u.burst))
@@ -120,7 +122,9 @@ func (u *uplink) within(stated float64) float64 {
 }
 
 // resume starts from what the table says, unless that only repeats the cluster file.
-func (u *uplink) resume(known, stated float64) {
+func (u *uplink) resume(known, stated float64, load mesh.Load) {
+	// A lead that takes over in mid-step would otherwise take the first of its averages for the limit.
+	u.quick, u.steady = load.Rate, load.Rate
 	const rounding = 0.99 // of the table's numbers
 	if stated == 0 || known < rounding*stated {
 		u.believe(known)

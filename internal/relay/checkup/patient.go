@@ -7,7 +7,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/load"
-	"github.com/braid-net/braid/internal/xp"
 )
 
 const (
@@ -16,11 +15,12 @@ const (
 	lateBy = 20 * time.Millisecond
 	// A relay that carries haulingShare of what the best does is allowed haulingLateBy. Its queues come
 	// of its load, and the next would have them too. It is given less by weight, and is ill only if they stay.
-	// One that has over neededShare of the examiner's capacity is allowed as much, if the examiner has little room.
-	neededShare   = mesh.LeastWeight
+	haulingShare  = 0.25
 	haulingLateBy = 230 * time.Millisecond
 	// That holds for one that is short of processors too, up to stoppedStall.
 	stoppedStall = 60 * time.Millisecond
+	// Any relay is allowed as much by an examiner that has little room, if it has over neededShare of that one's capacity.
+	neededShare = mesh.LeastWeight
 	// A relay is accused once half of its answers are late: after 9 small ones in a
 	// row, which is a quarter of a second, or 3 padded ones.
 	smallWeight, paddedWeight = 1.0 / 12, 1.0 / 4
@@ -227,5 +227,3 @@ func (p *Patient) describe() string {
 	}
 	return slower
 }
-
-var haulingShare = xp.F("HS", 0.5)

@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/xp"
 )
 
 const (
 	// Relays within evenShare of the fittest carry as much as it does, since their capacities are known no better.
 	evenShare = 0.75
-	// The most that a relay has carried fades over peakMemory of work.
-	peakMemory = 2 * time.Second
+	// One that has never been full is taken to have room for untriedGain times the most that it has carried;
+	// or only likelyGain, if most of its siblings have been. That most fades over peakMemory of work.
+	untriedGain, likelyGain = 3.0, 1.25
+	peakMemory              = 2 * time.Second
 	// Weights move over shiftTime, which is about as long as their effect takes to show.
 	shiftTime = 200 * time.Millisecond
 	// Together relays are given useShare of their capacities, since chunks do not come to them evenly.
@@ -21,9 +22,6 @@ const (
 	// Each direction keeps what it has used over wayMemory.
 	wayMemory = 200 * time.Millisecond
 )
-
-// One that has never been full is taken to have room for untriedGain times that most, or likelyGain if most of its siblings have been.
-var untriedGain, likelyGain = xp.F("UNT", 2), 1.25
 
 // Balance is a lead's sharing of traffic among its site's relays. The zero value is that of a new lead.
 type Balance struct {
@@ -66,7 +64,7 @@ func (b *Balance) Weigh(now time.Time, loads []mesh.RelayLoad, table mesh.Table,
 		if fittest := capacities[len(capacities)*3/4]; l.Capacity > 0 {
 			spared := 1 - min(max(l.Capacity/(evenShare*fittest), mesh.LeastWeight), 1)
 			l.Spared = table[site].RelayLoad(l.ID).Spared
-			l.Spared = max(l.Spared+(spared-l.Spared)*weight(elapsed, shiftTime), xp.F("JUMP", 2)*spared-1)
+			l.Spared += (spared - l.Spared) * weight(elapsed, shiftTime)
 		}
 		if l.Capacity > 0 || l.Queue > mesh.NoRelayQueue {
 			told = append(told, l)

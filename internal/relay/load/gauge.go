@@ -13,7 +13,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/xp"
 )
 
 const (
@@ -24,14 +23,18 @@ const (
 	fullTime = 100 * time.Millisecond
 	// The rate is averaged over rateMemory, and the queue over queueMemory. The capacity falls to the rate within followMemory.
 	rateMemory   = 250 * time.Millisecond
-	quickMemory  = 60 * time.Millisecond
 	queueMemory  = 100 * time.Millisecond
 	followMemory = 400 * time.Millisecond
+	// The average is out of date if it is over suddenFall times the rate of the last quickMemory.
+	suddenFall  = 1.25
+	quickMemory = 60 * time.Millisecond
 
 	// While a relay carries pressedShare of its capacity and has room, that grows by itself in growTime, and faster the longer it is calm.
 	pressedShare = 0.6
 	growTime     = 4 * time.Second
-	// It is forgotten at disproved times what a queue last showed, or after capacityLife with no such queue.
+	// It is forgotten at disproved times what a queue last showed; once the relay has carried triedShare
+	// of it calmly for disproved times as long as queues have ever stood; or after capacityLife with none.
+	triedShare   = 0.35
 	disproved    = 2
 	capacityLife = 5 * time.Minute
 
@@ -40,8 +43,6 @@ const (
 	// Samples are at least sampleEvery apart. One after a rest counts for no more than longestSample.
 	sampleEvery, longestSample = 20 * time.Millisecond, 100 * time.Millisecond
 )
-
-var doubt, tried = xp.F("DOUBT", 2), xp.F("TRIED", 0.2)
 
 // Gauge measures one relay. The zero value has never been full.
 type Gauge struct {
@@ -62,7 +63,7 @@ type Gauge struct {
 func (g *Gauge) Load() mesh.RelayLoad { return g.load }
 
 // Rate returns what the relay is carrying: Load has that too, but is slower to see it fall.
-func (g *Gauge) Rate() float64 { return min(g.load.Rate, collapse*g.quick) }
+func (g *Gauge) Rate() float64 { return min(g.load.Rate, suddenFall*g.quick) }
 
 // Loaded reports whether the relay has a queue, or is near a load at which it has had one.
 func (g *Gauge) Loaded() bool {
@@ -105,18 +106,17 @@ func (g *Gauge) learnFull(elapsed time.Duration, bytes float64) {
 	if g.full < fullTime {
 		return
 	}
-	rate := max(l.Rate, g.fullBytes/g.full.Seconds())
-	if g.full > rateMemory {
-		rate = l.Rate
+	rate := l.Rate
+	if g.full <= rateMemory { // the average is still partly of the time before
+		since := g.fullBytes / g.full.Seconds()
+		rate = min(max(rate, since), suddenFall*since)
+		if rate < l.Rate {
+			l.Capacity = rate
+		}
 	}
-	if sudden := collapse * g.fullBytes / g.full.Seconds(); sudden < rate && g.full <= rateMemory && sud > 0 { // the average is still of the time before
-		rate = sudden
-		l.Capacity = min(l.Capacity, rate)
-	}
-	if l.Capacity == 0 || rate > l.Capacity {
-		l.Capacity = rate
-	}
+	l.Capacity = max(l.Capacity, rate)
 	l.Capacity += (rate - l.Capacity) * weight(elapsed, followMemory)
+	l.Capacity = max(l.Capacity, LeastRate)
 	g.shown, g.shownAt, g.shownFor = l.Capacity, g.sampledAt, max(g.shownFor+elapsed, g.full)
 }
 
@@ -128,18 +128,17 @@ func (g *Gauge) learnSpare(elapsed time.Duration, room float64) {
 	if g.sampledAt.Sub(g.shownAt) > capacityLife {
 		l.Capacity, g.shownFor = 0, 0
 	}
-	if l.Capacity == 0 || l.Rate < tried*l.Capacity {
+	if l.Capacity == 0 || l.Rate < triedShare*l.Capacity {
 		return
 	}
 	g.calm += elapsed
 	if room < calmRoom {
-		g.calm = max(g.calm-scale(elapsed, xp.F("BACK", 100)), 0)
+		g.calm = 0
 	}
 	if l.Rate > pressedShare*l.Capacity {
 		l.Capacity = max(l.Capacity*(1+(room*room+calmGain*g.calm.Seconds())*weight(elapsed, growTime)), l.Rate)
 	}
-	// One short queue may have been a hiccup, and must not hold the site back for long.
-	if (l.Capacity > disproved*g.shown && g.calm > fullTime) || g.calm > scale(g.shownFor, doubt) {
+	if (l.Capacity > disproved*g.shown && g.calm > fullTime) || g.calm > disproved*g.shownFor {
 		l.Capacity = 0
 	}
 }
@@ -150,5 +149,3 @@ func weight(span, memory time.Duration) float64 { return 1 - math.Exp(-float64(s
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
-var collapse, sud = xp.F("COL", 1.25), xp.F("SUD", 1)

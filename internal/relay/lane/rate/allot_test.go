@@ -68,13 +68,13 @@ func TestTenantsOnAnUplinkDoNotSqueezeItToNothing(t *gotest.T) {
 	const tick = 40 * time.Millisecond
 	var u uplink
 	for range 50 {
-		u.observe(mesh.Load{Rate: 1e6, Capacity: 3e6, Witnesses: 3, Queue: 30 * time.Millisecond}, tick)
+		u.observe(mesh.Load{Rate: 1e6, Capacity: 3e6, Witnesses: 3, Queue: 30 * time.Millisecond}, tick, false)
 	}
 	if math.Abs(u.capacity/1e6-1) > 0.1 {
 		t.Fatalf("an uplink of 1e6 is taken for %.0f", u.capacity)
 	}
 	for range 500 { // they take whatever is given up
-		u.observe(mesh.Load{Rate: 0.9 * max(u.capacity, 0.5e6), Queue: 50 * time.Millisecond}, tick)
+		u.observe(mesh.Load{Rate: 0.9 * max(u.capacity, 0.5e6), Queue: 50 * time.Millisecond}, tick, false)
 		if u.capacity > 0 && u.capacity < 0.4e6 {
 			t.Fatalf("it has fallen to %.0f", u.capacity)
 		}
@@ -87,7 +87,7 @@ func TestTenantsOnAnUplinkDoNotSqueezeItToNothing(t *gotest.T) {
 func TestTenantsOnEveryLinkOfAnIdleSiteAreNoUplink(t *gotest.T) {
 	var u uplink
 	for range 20 {
-		u.observe(mesh.Load{Rate: 2e3, Capacity: 3e6, Witnesses: 5, Queue: 50 * time.Millisecond}, 500*time.Millisecond)
+		u.observe(mesh.Load{Rate: 2e3, Capacity: 3e6, Witnesses: 5, Queue: 50 * time.Millisecond}, 500*time.Millisecond, false)
 		if limit := u.within(0); limit != 0 {
 			t.Fatalf("the site is held to the %.0f of its own gossip", limit)
 		}

@@ -44,7 +44,7 @@ func TestOnlyManyLinksShowAnUplinkThatIsNearlyTheirSum(t *gotest.T) {
 	for witnesses, want := range map[int]bool{3: false, 15: true} {
 		var u uplink
 		for range 40 {
-			u.observe(mesh.Load{Rate: 30e6, Capacity: 33e6, Witnesses: witnesses, Queue: 40 * time.Millisecond}, 40*time.Millisecond)
+			u.observe(mesh.Load{Rate: 30e6, Capacity: 33e6, Witnesses: witnesses, Queue: 40 * time.Millisecond}, 40*time.Millisecond, false)
 		}
 		if told := u.within(0); (told > 0) != want {
 			t.Errorf("with %d links it tells of %.0f", witnesses, told)

@@ -6,10 +6,11 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/relay/load"
 )
 
 // weighRelays puts the relays' loads in the site's new row, and returns what they can carry together.
-func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) (limit mesh.Uplink) {
+func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) mesh.Uplink {
 	var loads, sick []mesh.RelayLoad
 	for _, id := range row.Relays {
 		l := reports[id].Load
@@ -20,11 +21,11 @@ func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) 
 			sick = append(sick, mesh.RelayLoad{ID: id, Queue: l.Queue})
 		}
 	}
-	row.Loads, limit = ld.balance.Weigh(now, loads, ld.Table(now), ld.cfg.Site)
-	row.Loads = append(row.Loads, sick...)
+	weighed, limit := ld.balance.Weigh(now, loads, ld.Table(now), ld.cfg.Site)
+	row.Loads = load.Worst(slices.Concat(weighed, sick), mesh.MaxLoads)
 	ld.rows[ld.cfg.Site].Loads = row.Loads // the trunks are paced by the weights that go out with those paces
 
-	weak, full := ld.shortages.Review(now, row.Loads, limit, len(loads), ld.member.busy)
+	weak, full := ld.shortages.Review(now, weighed, limit, len(loads), ld.member.busy)
 	for _, l := range weak {
 		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelayWeak, Subject: mesh.RelaySubject(ld.cfg.Site, l.ID),
 			Detail: "can carry far less than its siblings"})

@@ -14,6 +14,8 @@ type RelayLoad struct {
 }
 
 const (
+	// MaxLoads bounds a row's list, so that the table of many large sites fits a frame.
+	MaxLoads = 64
 	// A queue of less than NoRelayQueue may be a batch or two, or a busy machine.
 	NoRelayQueue = 8 * time.Millisecond
 	// LeastWeight keeps a lane from taking so long over one chunk that a step waits for it.

@@ -32,8 +32,8 @@ type Row struct {
 	// Garbled has the sites whose gossip keeps arriving damaged. Their lanes look for other partners.
 	Garbled SiteSet
 
-	// Loads has the relays that have been full, have a queue, or carry less than their share.
-	Loads []RelayLoad `most:"256"`
+	// Loads has the relays that have been full, or have a queue: up to MaxLoads of them.
+	Loads []RelayLoad `most:"64"`
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`

@@ -52,6 +52,7 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestFrozenFrames(t *testing.T) {
 	row := sampleRow()
+	row.Loads = []mesh.RelayLoad{{ID: 3, Rate: 1 << 20, Capacity: 1 << 21, Queue: time.Second, Spared: 0.5}}
 	row.Sick, row.Work.Lags = []uint8{7}, []mesh.Lag{{Host: 9, Wait: time.Second, Choked: true}}
 	row.Links[1].Lag, row.Links[1].Whole, row.Links[1].Inbound = 3*time.Millisecond, 1<<28, mesh.Reordered
 	table, route := mesh.Table{row, mesh.NewRow(testSites)}, []mesh.Site{2, 0}
@@ -68,10 +69,10 @@ func TestFrozenFrames(t *testing.T) {
 		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
 		"status": {status.Frame(), func(f *Frame) error { return errorOf(Decode[Status](f.Body())) }},
 		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
-		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback(), []uint32{300}})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
+		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback(), []uint32{300}, row.Loads[0]})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
 		"bulletin": {With(Header{Kind: KindBulletin}, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1e6, Capacity: 9e5, Batch: 9000, Pulsing: true}, {Probe: mesh.Probe{Slot: 7, Length: time.Millisecond, Rate: 3e6}}}, Clock: time.Hour, Table: table})),
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
-		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
+		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20, 1 << 21}}.Frame(2),
 			func(f *Frame) error { return errorOf(Decode[Checkup](f.Body())) }},
 		"accused": {Telling(KindAccused, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
 	} {

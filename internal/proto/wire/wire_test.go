@@ -345,7 +345,7 @@ func sampleFeedback() []mesh.Feedback {
 }
 
 func FuzzReport(f *testing.F) {
-	fuzzCodec(f, Report{sampleTable()[0], append(sampleFeedback(), mesh.Feedback{}), []uint32{300}}, appending(AppendReport), DecodeReport)
+	fuzzCodec(f, Report{sampleTable()[0], append(sampleFeedback(), mesh.Feedback{}), []uint32{300}, mesh.RelayLoad{Rate: 1 << 20}}, appending(AppendReport), DecodeReport)
 }
 
 func decodeRow(body []byte, sites int) (mesh.Row, error) {

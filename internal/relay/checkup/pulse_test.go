@@ -25,7 +25,7 @@ func TestOnlyLossToSeveralPeersIsTheRelaysOwn(t *testing.T) {
 		for peer, resent := range c.resent {
 			p.Count(now, mesh.RelaySubject(0, uint8(peer)), 1000, resent)
 		}
-		p.Sample(now, 0)
+		p.Sample(now)
 		if loss := p.Vitals().Loss; (loss > accusedLoss) != c.lossy {
 			t.Errorf("%s: loss %v", name, loss)
 		}

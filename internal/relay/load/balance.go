@@ -85,3 +85,14 @@ func (b *Balance) divide(total, out, in float64, elapsed time.Duration) mesh.Upl
 	}
 	return mesh.Uplink{Out: total - min(b.in, total/2), In: total - min(b.out, total/2)}
 }
+
+// Worst cuts a list down to so many, and keeps the relays of least weight and then of longest queue.
+func Worst(loads []mesh.RelayLoad, most int) []mesh.RelayLoad {
+	if len(loads) <= most {
+		return loads
+	}
+	slices.SortStableFunc(loads, func(a, b mesh.RelayLoad) int {
+		return cmp.Or(cmp.Compare(b.Spared, a.Spared), cmp.Compare(b.Queue, a.Queue))
+	})
+	return loads[:most]
+}

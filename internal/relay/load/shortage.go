@@ -52,8 +52,7 @@ func (s *Shortages) Review(now time.Time, loads []mesh.RelayLoad, limit mesh.Upl
 	}
 	pressed := 0
 	for _, l := range loads {
-		hard := l.Capacity > 0 && l.Rate > pressedShare*l.Capacity
-		if hard && l.Queue > mesh.NoRelayQueue {
+		if l.Capacity > 0 && l.Rate > pressedShare*l.Capacity {
 			pressed++
 		}
 		own := &s.relays[l.ID]

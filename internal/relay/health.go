@@ -9,6 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/checkup"
+	"github.com/braid-net/braid/internal/relay/load"
 )
 
 // cutOffAfter is longer than a site at rest leaves a relay alone.
@@ -38,7 +39,7 @@ func (h *health) tick(now time.Time) {
 	h.gauge.Sample(now, h.fw.taken, h.examiner.Waiting(now))
 	h.examiner.Attend(now, h.nextSiblings())
 	own := checkup.Situation{Vitals: h.vitals(), Busy: h.member.busy, Sick: h.Sick(), Resending: h.pulse.Resending(now),
-		Loaded: h.gauge.Loaded()}
+		Loaded: h.gauge.Loaded(), Usual: h.usualCapacity()}
 	if question, due := h.examiner.Tick(now, own); due {
 		h.ask(now, question)
 	}
@@ -68,9 +69,25 @@ func (h *health) ask(now time.Time, question checkup.Question) {
 			question.AskPatient(p, func(f *wire.Frame) { sibling.Send(now, f) })
 		}
 	}
-	if host := h.yardstick(now, question); host != nil && len(patients) > 0 {
+	if len(patients) == 0 {
+		h.askHosts(question)
+	} else if host := h.yardstick(now, question); host != nil {
 		host.unanswered++
 		question.AskHost(now, &host.checkup, func(f *wire.Frame) { send(host, f) })
+	}
+}
+
+// askHosts lets a relay that has no siblings measure its queue. It takes two hosts to show that the queue is not theirs.
+func (h *health) askHosts(question checkup.Question) {
+	if h.gauge.Load().Rate < load.LeastRate {
+		return
+	}
+	asked := 0
+	for _, c := range h.fw.clients {
+		if c.role == Host && c.unanswered < maxUnanswered && asked < checkup.Patients {
+			asked, c.unanswered = asked+1, c.unanswered+1
+			question.Ask(func(f *wire.Frame) { send(c, f) })
+		}
 	}
 }
 
@@ -156,7 +173,7 @@ func (h *health) takePulse(now time.Time) {
 	if now.Sub(h.heard) > cutOffAfter {
 		h.pulse.CutOff(now)
 	}
-	if h.gauge.Loaded() {
+	if h.gauge.Loaded() || h.queuedRelays() >= 2 {
 		h.pulse.Overflow(now)
 	}
 	for _, sibling := range h.siblings.Relays() {
@@ -187,12 +204,30 @@ func (h *health) hostSubject(c *Client) mesh.Subject {
 // weighHost joins what the relay sees of a host's connection to what the host says of its own.
 func (h *health) weighHost(now time.Time, c *Client) {
 	wait, choked := access.Backlog(c.port)
-	choked = choked && h.examiner.Clear() && !h.gauge.Loaded() && !h.examiner.Unanswered(now) && !h.Sick()
+	alone := len(h.examiner.Patients()) == 0
+	roomy := h.examiner.Clear() && !h.gauge.Loaded() && !h.examiner.Unanswered(now)
+	choked = choked && (roomy || (alone && h.fw.Hosts() == 1)) && !h.Sick()
 	if now.Sub(c.workAt) < workLife {
 		wait, choked = max(wait, c.ownLag.Wait), choked || (c.ownLag.Choked && h.queuedRelays() < 2)
 	}
 	c.checkup.Sample(now, choked, h.member.busy)
 	c.lag = mesh.Lag{Host: c.id, Wait: wait, Choked: c.checkup.Slow()}
+}
+
+// usualCapacity returns what a sibling can be expected to carry: as much as this relay, if that has been
+// full, or else as the others that have been, if they are more than a few. Otherwise it returns 0.
+func (h *health) usualCapacity() float64 {
+	row := &h.rows[h.cfg.Site]
+	var sum, measured float64
+	for _, l := range row.Loads {
+		if l.Capacity > 0 {
+			sum, measured = sum+l.Capacity, measured+1
+		}
+	}
+	if own := h.gauge.Load().Capacity; own > 0 || measured < max(2, float64(min(len(row.Relays), mesh.MaxLoads))/4) {
+		return own
+	}
+	return sum / measured
 }
 
 // queuedRelays counts the site's relays that have a queue. Two of them choke a host's connections as its own network would.

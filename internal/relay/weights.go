@@ -12,8 +12,14 @@ import (
 // weighRelays puts the relays' loads in the site's new row, and returns what they can carry together.
 func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) mesh.Uplink {
 	var loads, sick []mesh.RelayLoad
-	for _, id := range row.Relays {
-		l := reports[id].Load
+	for _, sibling := range ld.siblings.Relays() {
+		id := sibling.ID
+		l := ld.rows[ld.cfg.Site].RelayLoad(id) // a new lead has yet to hear from most
+		if reports[id] != nil {
+			l = reports[id].Load
+		} else if !sibling.Alive() {
+			continue
+		}
 		l.ID, l.Spared = id, 0
 		if !slices.Contains(ld.sick, id) {
 			loads = append(loads, l)
@@ -30,7 +36,7 @@ func (ld *lead) weighRelays(now time.Time, row *mesh.Row, reports *siteReports) 
 		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelayWeak, Subject: mesh.RelaySubject(ld.cfg.Site, l.ID),
 			Detail: "can carry far less than its siblings"})
 	}
-	if full {
+	if full && (len(loads) > 1 || ld.fw.Hosts() > 1) { // one relay and one host cannot tell which of them is the limit
 		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelaysFull, Subject: mesh.Subject{Role: mesh.WholeSite, Site: ld.cfg.Site},
 			Detail: "has more traffic than its relays can carry"})
 	}

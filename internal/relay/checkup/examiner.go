@@ -152,10 +152,11 @@ func (e *Examiner) Deadline() time.Time { return e.next }
 // Situation is what an examiner must know of its own relay.
 type Situation struct {
 	Vitals    wire.Vitals
-	Busy      bool // there is traffic
-	Sick      bool // in its siblings' opinion
-	Loaded    bool // it has a queue, or may soon
-	Resending bool // it has lately lost a packet
+	Busy      bool    // there is traffic
+	Sick      bool    // in its siblings' opinion
+	Usual     float64 // the capacity of its site's relays; 0 unless it or many of them have been full
+	Loaded    bool    // it has a queue, or may soon
+	Resending bool    // it has lately lost a packet
 }
 
 // Tick brings the patients up to date, and returns a question if one is due.
@@ -209,13 +210,13 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 
 // mayPad keeps padding from relays that are short of capacity, for which it would be one more load.
 func (e *Examiner) mayPad() bool {
-	return !e.own.Loaded && (e.own.Vitals.Capacity == 0 || slices.ContainsFunc(e.patients, func(p *Patient) bool { return !e.needs(p) }))
+	return len(e.patients) > 0 && !e.own.Loaded && (e.own.Usual == 0 || slices.ContainsFunc(e.patients, func(p *Patient) bool { return !e.needs(p) }))
 }
 
-// needs reports whether the site could ill spare a relay: the examiner has little room itself, and the relay is not far weaker.
+// needs reports whether the site could ill spare a relay: the others have little room, and the relay is not far weaker.
 func (e *Examiner) needs(p *Patient) bool {
-	own := e.own.Vitals
-	return (own.Capacity > 0 || e.own.Loaded) && (p.vitals.Capacity == 0 || p.vitals.Capacity > neededShare*max(own.Capacity, own.Rate))
+	own := &e.own
+	return (own.Usual > 0 || own.Loaded) && (p.vitals.Capacity == 0 || p.vitals.Capacity > neededShare*max(own.Usual, own.Vitals.Rate))
 }
 
 // nextPadding tests the accused harder for as long as they show nothing wrong.

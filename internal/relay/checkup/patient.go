@@ -35,6 +35,8 @@ const (
 	// is merely full loses less than that, or loses it at every relay.
 	accusedLoss = 0.003
 	lossRatio   = 3
+	// A relay that is needed may lose up to neededLoss.
+	neededLoss = 0.03
 	// starvedStall is more than a busy machine's timers are late by on average.
 	starvedStall = 25 * time.Millisecond
 	// A relay stays accused for firstHold after its last symptom, and twice as long
@@ -132,7 +134,7 @@ func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vit
 		*p = Patient{ID: p.ID, heard: p.heard, judged: p.judged}
 		return
 	}
-	if !p.ill(examiner) {
+	if !p.ill(examiner, needed) {
 		p.evidence = max(p.evidence-elapsed/2, 0)
 		if now.Sub(p.illAt) >= firstHold<<p.relapses || (needed && p.vitals.Capacity > 0) { // it was only full
 			p.accused = false
@@ -175,12 +177,16 @@ func (p *Patient) worthSaying(now time.Time) bool {
 }
 
 // ill asks only half as much of a relay that is accused already.
-func (p *Patient) ill(examiner wire.Vitals) bool {
+func (p *Patient) ill(examiner wire.Vitals, needed bool) bool {
 	bar := 1.0
 	if p.accused {
 		bar = 0.5
 	}
-	return max(p.late, p.slow) > bar*accusedShare || p.vitals.Loss > bar*max(accusedLoss, lossRatio*examiner.Loss)
+	loss := accusedLoss
+	if needed {
+		loss = neededLoss
+	}
+	return max(p.late, p.slow) > bar*accusedShare || p.vitals.Loss > bar*max(loss, lossRatio*examiner.Loss)
 }
 
 type symptom uint8

@@ -40,6 +40,8 @@ const (
 
 	// LeastRate is two chunks in rateMemory. A queue at less than that is no sign of load.
 	LeastRate = 8 * wire.ChunkSize
+	// A relay that has had no answer for deafTime is cut off, and not full.
+	deafTime = 2 * time.Second
 	// Samples are at least sampleEvery apart. One after a rest counts for no more than longestSample.
 	sampleEvery, longestSample = 20 * time.Millisecond, 100 * time.Millisecond
 )
@@ -83,7 +85,7 @@ func (g *Gauge) Sample(now time.Time, taken uint64, unanswered time.Duration) {
 	l.Rate += (bytes/elapsed.Seconds() - l.Rate) * weight(elapsed, rateMemory)
 	bytes *= min(float64(longestSample)/float64(elapsed), 1)
 	g.sampledAt, g.taken, elapsed = now, taken, min(elapsed, longestSample)
-	if l.Rate < LeastRate {
+	if l.Rate < LeastRate || unanswered > deafTime {
 		l.Queue, g.trips = 0, [2]time.Duration{}
 		g.learnSpare(elapsed, 1)
 		return
@@ -106,16 +108,14 @@ func (g *Gauge) learnFull(elapsed time.Duration, bytes float64) {
 	if g.full < fullTime {
 		return
 	}
-	rate := l.Rate
-	if g.full <= rateMemory { // the average is still partly of the time before
-		since := g.fullBytes / g.full.Seconds()
-		rate = min(max(rate, since), suddenFall*since)
-		if rate < l.Rate {
-			l.Capacity = rate
-		}
+	switch since := g.fullBytes / g.full.Seconds(); {
+	case g.full > rateMemory:
+		l.Capacity = max(l.Capacity+(l.Rate-l.Capacity)*weight(elapsed, followMemory), l.Rate)
+	case since < l.Rate/2: // the machine has just slowed, and the average is still of the time before
+		l.Capacity = suddenFall * since
+	default: // a short queue may be a burst's, so it shows only the least that the relay can carry
+		l.Capacity = max(l.Capacity, l.Rate, since)
 	}
-	l.Capacity = max(l.Capacity, rate)
-	l.Capacity += (rate - l.Capacity) * weight(elapsed, followMemory)
 	l.Capacity = max(l.Capacity, LeastRate)
 	g.shown, g.shownAt, g.shownFor = l.Capacity, g.sampledAt, max(g.shownFor+elapsed, g.full)
 }

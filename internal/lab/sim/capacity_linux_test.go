@@ -20,7 +20,7 @@ func (s *script) told(code mesh.Code) (subjects []mesh.Subject) {
 	return subjects
 }
 
-// The first site's links could carry 20 MB/s each way, and its three relays only 7.5.
+// The first site's links could carry 20 MB/s each way, and its relays only 7.5.
 func TestRelaysThatAreFullSlowAStepInProportion(t *testing.T) {
 	const linkRate, together, size = 10e6, 15e6, 8 << 20
 	card := func(rate float64) scenario.Illness { return scenario.Illness{Mbps: rate / bytesPerMbit} }
@@ -30,12 +30,13 @@ func TestRelaysThatAreFullSlowAStepInProportion(t *testing.T) {
 	}{
 		"cards":         {relays: []scenario.Illness{card(5e6), card(5e6), card(5e6)}},
 		"unequal cards": {[]scenario.Illness{card(6.5e6), card(2e6), card(6.5e6)}, []mesh.Subject{mesh.RelaySubject(0, 1)}},
+		"a lone relay":  {relays: []scenario.Illness{card(15e6)}},
 		"kernels":       {relays: slices.Repeat([]scenario.Illness{{PPS: 2 * 5e6 / packetSize}}, 3)},
 		"stolen time":   {relays: slices.Repeat([]scenario.Illness{{Mbps: 10e6 / bytesPerMbit, Stolen: 0.5}}, 3)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg := cluster(3, 3, 1)
+			cfg := cluster(3, len(c.relays), 2)
 			spec := cfg.link(0, 1)
 			spec.capacity, cfg.laneRate = linkRate, 2.5e6
 			cfg.link = func(int, int) linkSpec { return spec }
@@ -62,7 +63,7 @@ func TestRelaysThatAreFullSlowAStepInProportion(t *testing.T) {
 			for _, m := range s.relayAt[0] {
 				s.cure(m)
 			}
-			for range 4 {
+			for range 8 {
 				job.step(size, 4, 0)
 			}
 			s.expect(job.step(size, 4, 0) < least, "steps are still slow")

@@ -9,7 +9,7 @@ import (
 const (
 	// An operator is told of a shortage once it has lasted for confirmTime of work, less half of the work without it.
 	confirmTime = 4 * time.Second
-	// That stands until as much work has gone by without it; or, since a job may have ended, for shortageLife.
+	// That stands until about as much work has gone by without it; or, since a job may have ended, for shortageLife.
 	shortageLife = time.Minute
 	// A relay is weak if it is given less than weakWeight.
 	weakWeight = 0.6

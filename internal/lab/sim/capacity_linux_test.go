@@ -38,7 +38,7 @@ func TestRelaysThatAreFullSlowAStepInProportion(t *testing.T) {
 			t.Parallel()
 			cfg := cluster(3, len(c.relays), 2)
 			spec := cfg.link(0, 1)
-			spec.capacity, cfg.laneRate = linkRate, 2.5e6
+			spec.capacity, cfg.laneRate = linkRate, together/2/float64(len(c.relays))
 			cfg.link = func(int, int) linkSpec { return spec }
 			s := beginLong(t, cfg)
 			job := s.joinBulk()

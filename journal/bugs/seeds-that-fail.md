@@ -22,7 +22,7 @@ On 95cfc8e6 with protocol 4, a host's hello was made two bytes shorter, by leavi
 | Test | It showed | Cause |
 | --- | --- | --- |
 | `TestLaunchSeeds` 44 | the newer of two processes was stopped | [Fixed](pause-passes-for-a-leap.md) |
-| `TestAnInboundUplinkIsFoundInEveryWorld`, world 24 | no limit was told | Open. It fails in 3 worlds of 144, so the test's 24 fail about two redraws in five. In all three the limit was found, but the links' capacities had fallen to their parts of it, and added up to 0.9 to 1.17 of it. So it seemed to explain nothing: it was not told in one world, and was forgotten in two. We infer that `Link.awaitsSiblings` did not hold those links back |
+| `TestAnInboundUplinkIsFoundInEveryWorld`, world 24 | no limit was told | [Fixed](inbound-uplink-found-by-luck.md) |
 | `TestTroubleThatSparesTheLANIsFoundOnTheLanes`, 5% loss | the relay was not named in 10 s | Open, and not traced. It passed with 20 other seeds |
 
 That build then ran new seeds, from 500001:

@@ -120,3 +120,20 @@ func TestALimitThatAFaultLeftDoesNotHoldALoneStream(t *gotest.T) {
 		}
 	}
 }
+
+func TestLinksThatFallToTheirPartsTogetherShowAnUplink(t *testing.T) {
+	const tick = 40 * time.Millisecond
+	for before, want := range map[float64]float64{3e6: 1e6, 1.1e6: 0} {
+		var u uplink
+		u.observe(mesh.Load{Capacity: before, Witnesses: 3}, tick, false)
+		for range 2 { // few frames are complete yet, and the links soon drain the queue
+			u.observe(mesh.Load{Rate: 0.3e6, Capacity: 1e6, Witnesses: 3, Queue: 45 * time.Millisecond}, tick, false)
+		}
+		for range 50 {
+			u.observe(mesh.Load{Rate: 1e6, Capacity: 1e6, Witnesses: 3, Queue: 10 * time.Millisecond}, tick, false)
+		}
+		if got := u.within(0); got != want {
+			t.Errorf("links of %v in all tell of %v, want %v", before, got, want)
+		}
+	}
+}

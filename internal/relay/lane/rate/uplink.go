@@ -25,6 +25,9 @@ const (
 	// Links that carry less than leastLoad of their capacities have made no queue: they have all met tenants.
 	leastLoad = 0.05
 	foundTime = 150 * time.Millisecond
+	// Links often meet the queue before anyone has heard of it, and each takes its part for its own capacity.
+	// Their sum is then the limit, if it has fallen to commonFall within fallMemory. Independent links do not all shrink at once.
+	commonFall, fallMemory = 0.7, 2 * time.Second
 	// A limit is forgotten once disproved times as much has passed as last met a queue, and one that no probe has agreed with sooner.
 	disproved, doubtDisproved = 1.25, 1.1
 	// So that more can pass, one that has held chunks back for unshownTime with no queue is told as larger.
@@ -39,6 +42,9 @@ type uplink struct {
 	probed   float64 // what the site's links have been offered together, and were not much slowed
 	doubted  bool    // no probe has agreed yet, nor have links met its queue while far from full
 	idle     bool    // and it is not needed to explain anything, so it is not told
+
+	widest   float64 // the sum of the links' capacities, at its most over fallMemory
+	fellFrom float64 // the same when the limit was found, if they had just fallen to it together
 
 	quick, steady  float64       // what arrives
 	burst, highest float64       // the most of each, lately
@@ -59,15 +65,22 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration, relays bool) {
 	u.burst = max(u.burst*(1-weight(elapsed, burstMemory)), u.quick)
 	u.highest = max(u.highest*(1-weight(elapsed, longMemory)), u.steady)
 	// Links that are independent may all overshoot at once. Their own capacities then explain what they carried.
-	u.idle = u.doubted && u.capacity > slowedShare*load.Capacity
+	u.idle = u.doubted && u.capacity > slowedShare*max(load.Capacity, u.fellFrom)
+	u.widest = max(u.widest*(1-weight(elapsed, fallMemory)), load.Capacity)
 	u.queued = lasted(u.queued, elapsed, load, u.capacity)
 	switch {
 	case relays && (u.capacity == 0 || (u.doubted && u.queued > 0)):
 		u.believe(0)
 	case u.capacity == 0:
-		if u.queued >= foundTime && u.queued <= quietTime && u.quick > u.highest/2 {
+		u.fellFrom = 0
+		fallen := load.Capacity < commonFall*u.widest // then the queue is gone the sooner
+		if (u.queued >= foundTime || (fallen && u.queued >= foundTime/2)) && u.queued <= quietTime && u.quick > u.highest/2 {
 			u.believe(max(u.highest, burstShare*u.burst))
-			u.doubted, u.idle = true, u.capacity > slowedShare*load.Capacity
+			if fallen {
+				u.believe(load.Capacity)
+				u.fellFrom = u.widest
+			}
+			u.doubted, u.idle = true, u.capacity > slowedShare*max(load.Capacity, u.fellFrom)
 			if load.Witnesses >= sureWitnesses { // what has arrived is too little, since an overflow delays nearly every frame
 				u.believe(max(u.capacity, min(u.probed, load.Capacity)*burstShare))
 				u.doubted = false
@@ -83,7 +96,7 @@ func (u *uplink) observe(load mesh.Load, elapsed time.Duration, relays bool) {
 			u.believe(min(u.capacity, load.Capacity))
 		}
 		u.doubted = u.doubted && load.Capacity < checkGain*u.capacity
-	case u.steady > disproved*u.shown, u.doubted && u.steady > doubtDisproved*u.shown:
+	case u.steady > disproved*u.shown, u.doubted && u.fellFrom == 0 && u.steady > doubtDisproved*u.shown:
 		u.believe(0)
 	default:
 		u.capacity = max(u.capacity, u.steady)

@@ -121,7 +121,7 @@ func TestALimitThatAFaultLeftDoesNotHoldALoneStream(t *gotest.T) {
 	}
 }
 
-func TestLinksThatFallToTheirPartsTogetherShowAnUplink(t *testing.T) {
+func TestLinksThatFallToTheirPartsTogetherShowAnUplink(t *gotest.T) {
 	const tick = 40 * time.Millisecond
 	for before, want := range map[float64]float64{3e6: 1e6, 1.1e6: 0} {
 		var u uplink

@@ -6,10 +6,12 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// Gauged is a Port that can tell how its network is doing. Neither method blocks or calls back.
+// Gauged is a Port that can tell how its network is doing. No method blocks or calls back.
 type Gauged interface {
 	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
 	TakeLosses() (delivered, resent int)
+	// TakeCarried returns the bytes that have reached the far machine since it was last called.
+	TakeCarried() int
 	// Backlog returns how long chunks now take to cross, and whether the network is
 	// the cause. A connection that has stopped altogether has no backlog.
 	Backlog() (wait time.Duration, choked bool)
@@ -56,4 +58,29 @@ func (s *Set) OwnLag(host uint16) mesh.Lag {
 	}
 	lag.Choked = chokedPorts >= 2
 	return lag
+}
+
+// TakeCarried is Gauged.TakeCarried for all the connections together.
+func (s *Set) TakeCarried() (bytes int) {
+	for _, r := range s.relays {
+		if gauged, ok := r.port.(Gauged); ok {
+			bytes += gauged.TakeCarried()
+		}
+	}
+	return bytes
+}
+
+// Backlogged reports whether chunks wait in two connections, so that no one relay is the cause, or in the only one.
+func (s *Set) Backlogged() bool {
+	var waiting, all int
+	for _, r := range s.relays {
+		if r.port == nil || r.sick {
+			continue
+		}
+		all++
+		if wait, _ := Backlog(r.port); wait > 0 {
+			waiting++
+		}
+	}
+	return waiting >= min(2, max(all, 1))
 }

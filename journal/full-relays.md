@@ -15,7 +15,30 @@ On real machines with 16 relays a site, relays were called sick 146 times in thr
 
 ## Results
 
-RESULTS
+On real processes, alternately, three runs of four steps, on 32 idle cores that three runs shared. Every step was verified. The last column has commit 62afedb0, which still let bursts lower a capacity.
+
+| | Limit, uncompressed | bfd7c2bb | 62afedb0 |
+| --- | --- | --- | --- |
+| wide | 2.0 | 12.08, 13.46, 12.87 | 3.66, 4.49, 4.44 |
+| `full-relays` | 2.0 | 3.63, 4.58, 3.66 | 2.53, 2.58, 2.61 |
+| 5g | 4.0 | 12.71, 11.37, 14.36 | 5.53, 4.96, 4.99 |
+| noisy | 1.44 | 2.24, 2.03, 3.14 | 2.18, 2.24, 3.20 |
+
+The aim for wide was 2.7, and it is missed. The earlier c103212b took 3.52, 3.63 and 3.52. On seven cores that were full, mending that took it from 5.3 to 4.2 (one run each).
+
+In the simulator, 0645b084 without this and with it, one world of four steps (`sick`: ten):
+
+| | Without | With |
+| --- | --- | --- |
+| wide | 9.13 | 3.63 |
+| `busy-relays`, whose least time is 3.66 | 17.6 | 6.21 |
+| `noisy-tenth` | 2.72 | 2.84 |
+| `larkspur`; `sixteen`; `sick` | 2.19; 4.09; 2.56 | 2.24; 4.11; 2.56 |
+| `herd`; `crowded` | 10.55; 3.51 | 10.56; 3.46 |
+| ten unseen networks of full relays, over their least times: the mean; the worst | 2.85; 6.27 | 1.38; 1.84 |
+| ten of slow relays | 1.43; 1.97 | 1.37; 1.54 |
+
+The sections below were measured on earlier trees, on the last of which wide took 2.90, 5g 4.88 and uneven 2.83 (4.4 without).
 
 ## What each part gains
 

@@ -175,7 +175,8 @@ type Report struct {
 	Row   mesh.Row        `wire:"-"` // of its own lanes, and the work of the clients whose home it is
 	Lanes []mesh.Feedback // by far site
 	// EndedAgo has the age in seconds of each of the row's endings.
-	EndedAgo []uint32 `most:"256"`
+	EndedAgo []uint32       `most:"256"`
+	Load     mesh.RelayLoad // with no ID or weight
 }
 
 // reportBlock is the part of a report that follows its row.
@@ -221,5 +222,5 @@ func DecodeReport(body []byte, sites int) (Report, error) {
 		report.Lanes[to].Bypassed = report.Bypassed.Has(mesh.Site(to))
 	}
 	row = row.Padded(max(sites, len(report.Lanes)))
-	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo}, r.Err()
+	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo, report.Load}, r.Err()
 }

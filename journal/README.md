@@ -31,6 +31,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking
 - [sick-machines.md](sick-machines.md): relays examine each other over the LAN, and avoid one that does worse
+- [full-relays.md](full-relays.md): each relay measures its capacity on the LAN, and carries by weight
 - [circles.md](circles.md): in a large site a host attaches to only some relays
 
 **Choosing the way**

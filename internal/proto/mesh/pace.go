@@ -56,6 +56,7 @@ type Feedback struct {
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
+	Partner uint8   // the far relay
 }
 
 // Pace is how the lead tells each lane of a link to send. Rates are bytes a second, as the link counts them.
@@ -71,7 +72,13 @@ type Pace struct {
 	Way      Way
 }
 
-// Way is how a UDP lane is to cross a link.
+// Times returns the pace of a lane that is to carry so many times as much.
+func (p Pace) Times(factor float64) Pace {
+	p.Rate, p.Capacity, p.Batch, p.Probe.Rate = p.Rate*factor, p.Capacity*factor, p.Batch*factor, p.Probe.Rate*factor
+	return p
+}
+
+// Way is the protocol by which lanes are to cross a link.
 type Way uint8
 
 // The ways.

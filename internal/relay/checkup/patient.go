@@ -4,17 +4,23 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/load"
 )
 
 const (
 	// An answer is late if it takes lateBy longer than twice the round's quickest.
 	// That is as long as the queue that hosts keep at a lane, so more would idle the lane.
 	lateBy = 20 * time.Millisecond
-	// A relay that carries half of what the best ever has, and at least haulingRate, is
-	// allowed haulingLateBy. Its queues come of its load, and the next would have them too.
-	haulingRate   = 2.5e6
-	haulingLateBy = 150 * time.Millisecond
+	// A relay that carries haulingShare of what the best does is allowed haulingLateBy. Its queues come
+	// of its load, and the next would have them too. It is given less by weight, and is ill only if they stay.
+	haulingShare  = 0.25
+	haulingLateBy = 230 * time.Millisecond
+	// That holds for one that is short of processors too, up to stoppedStall.
+	stoppedStall = 60 * time.Millisecond
+	// Any relay is allowed as much by an examiner that has little room, if it has over neededShare of that one's capacity.
+	neededShare = mesh.LeastWeight
 	// A relay is accused once half of its answers are late: after 9 small ones in a
 	// row, which is a quarter of a second, or 3 padded ones.
 	smallWeight, paddedWeight = 1.0 / 12, 1.0 / 4
@@ -29,6 +35,8 @@ const (
 	// is merely full loses less than that, or loses it at every relay.
 	accusedLoss = 0.003
 	lossRatio   = 3
+	// A relay that is needed may lose up to neededLoss.
+	neededLoss = 0.03
 	// starvedStall is more than a busy machine's timers are late by on average.
 	starvedStall = 25 * time.Millisecond
 	// A relay stays accused for firstHold after its last symptom, and twice as long
@@ -87,12 +95,12 @@ func (p *Patient) doubtful(now time.Time) bool {
 }
 
 // allowed returns how long the relay may take over a round that someone has answered.
-func (p *Patient) allowed(r *round, peak float64) time.Duration {
+func (e *Examiner) allowed(p *Patient, r *round) time.Duration {
 	yardstick := 2 * r.first
 	if r.padded { // the questions leave the examiner one after another
 		yardstick = (Patients + 1) * r.first
 	}
-	if p.vitals.Rate > max(peak/2, haulingRate) && p.vitals.Stall < starvedStall {
+	if e.needs(p) || (p.vitals.Rate > max(haulingShare*e.peak, load.LeastRate) && p.vitals.Stall < stoppedStall) {
 		return yardstick + haulingLateBy
 	}
 	return yardstick + lateBy
@@ -121,14 +129,14 @@ func (p *Patient) timed(now time.Time, delay time.Duration) {
 }
 
 // review decides whether the relay stands accused.
-func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vitals) {
+func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vitals, needed bool) {
 	if p.Silent(now) {
 		*p = Patient{ID: p.ID, heard: p.heard, judged: p.judged}
 		return
 	}
-	if !p.ill(examiner) {
+	if !p.ill(examiner, needed) {
 		p.evidence = max(p.evidence-elapsed/2, 0)
-		if now.Sub(p.illAt) >= firstHold<<p.relapses {
+		if now.Sub(p.illAt) >= firstHold<<p.relapses || (needed && p.vitals.Capacity > 0) { // it was only full
 			p.accused = false
 		}
 		if !p.accused || p.evidence == 0 {
@@ -169,12 +177,16 @@ func (p *Patient) worthSaying(now time.Time) bool {
 }
 
 // ill asks only half as much of a relay that is accused already.
-func (p *Patient) ill(examiner wire.Vitals) bool {
+func (p *Patient) ill(examiner wire.Vitals, needed bool) bool {
 	bar := 1.0
 	if p.accused {
 		bar = 0.5
 	}
-	return max(p.late, p.slow) > bar*accusedShare || p.vitals.Loss > bar*max(accusedLoss, lossRatio*examiner.Loss)
+	loss := accusedLoss
+	if needed {
+		loss = neededLoss
+	}
+	return max(p.late, p.slow) > bar*accusedShare || p.vitals.Loss > bar*max(loss, lossRatio*examiner.Loss)
 }
 
 type symptom uint8

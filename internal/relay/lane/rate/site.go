@@ -13,12 +13,13 @@ const newsTime = 200 * time.Millisecond
 
 // Site is what a site's links have in common: an uplink in each direction. The zero value is that of a new lead.
 type Site struct {
-	out, in uplink
-	joint   jointProbe
-	at      time.Duration // on the site's clock; 0 before the first decision
-	working bool
-	beganAt time.Duration                // its present work
-	far     [mesh.MaxSites]time.Duration // for which each site's inbound queue has been long
+	out, in    uplink
+	joint      jointProbe
+	at         time.Duration // on the site's clock; 0 before the first decision
+	working    bool
+	relayQueue time.Duration                // for which a queue that all links meet may yet be one of its relays'
+	beganAt    time.Duration                // its present work
+	far        [mesh.MaxSites]time.Duration // for which each site's inbound queue has been long
 }
 
 // part is what a link is told of the uplinks at its two ends.
@@ -35,14 +36,18 @@ type part struct {
 func (s *Site) Share(clock time.Duration, table mesh.Table, site mesh.Site, stated mesh.Uplink, links []*Link) {
 	row, busy := &table[site], table.Busy()
 	if s.at == 0 {
-		s.out.resume(row.Uplink.Out, stated.Out)
-		s.in.resume(row.Uplink.In, stated.In)
+		s.out.resume(row.Uplink.Out, stated.Out, table.Outbound(site))
+		s.in.resume(row.Uplink.In, stated.In, table.Inbound(site))
 	}
 	elapsed := min(max(clock-s.at, 0), slowMemory)
 	s.at = clock
-	s.out.observe(table.Outbound(site), elapsed)
-	s.in.observe(table.Inbound(site), elapsed)
-	s.probeJointly(row, links, !busy && stated.Out == 0)
+	s.relayQueue = max(s.relayQueue-elapsed, 0)
+	if slices.ContainsFunc(row.Loads, func(l mesh.RelayLoad) bool { return l.Queue > longQueue }) {
+		s.relayQueue = 2 * slowMemory
+	}
+	s.out.observe(table.Outbound(site), elapsed, s.relayQueue > 0)
+	s.in.observe(table.Inbound(site), elapsed, s.relayQueue > 0)
+	s.probeJointly(row, links, !busy && stated.Out == 0 && len(row.Loads) == 0) // one weak relay would slow every link's part
 	row.Uplink = mesh.Uplink{Out: s.out.within(stated.Out), In: s.in.within(stated.In)}
 
 	var pressed mesh.SiteSet

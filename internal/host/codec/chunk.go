@@ -7,6 +7,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec/quantize"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -62,7 +63,10 @@ type Chunk struct {
 func (c *Chunk) Head() []byte { return c.head[:c.headSize] }
 
 // Hash returns the hash of a slice's result.
-func Hash(number int, result []byte) xxh3.Uint128 { return xxh3.Hash128Seed(result, uint64(number)) }
+func Hash(number int, result []byte) xxh3.Uint128 {
+	fetchPages(result) // it is also hashed long after it was written
+	return xxh3.Hash128Seed(result, uint64(number))
+}
 
 func hashUnder(head []byte, number int, values []byte) xxh3.Uint128 {
 	if len(head) == resultHead {
@@ -87,6 +91,17 @@ type Worker struct {
 	decoded  []*[wire.ChunkSize]byte // its terms
 }
 
+// fetchPages asks for a little of each page of buffers that are about to be used, and have probably left the caches.
+// The processor then finds all those pages at once, where it would otherwise stall at each in turn.
+func fetchPages(buffers ...[]byte) {
+	const pageSize = 4 << 10
+	for _, b := range buffers {
+		for at := 0; at < len(b); at += pageSize {
+			memory.Fetch(b[at : at+1])
+		}
+	}
+}
+
 // Pack encodes, exactly, a result that is not a sum. Room is as long as the result.
 func (w *Worker) Pack(room, result []byte, s Slice) Chunk {
 	c := Chunk{headSize: resultHead}
@@ -98,6 +113,7 @@ func (w *Worker) Pack(room, result []byte, s Slice) Chunk {
 // Unpack decodes a result into dst, and returns the chunk to pass on. Unless that is
 // Borrowed from dst, its payload lies in body.
 func (w *Worker) Unpack(dst, body []byte, s Slice) (Chunk, error) {
+	fetchPages(body, dst)
 	values, err := w.open(dst, body, resultHead, s)
 	if err != nil {
 		return Chunk{}, err

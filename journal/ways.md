@@ -30,6 +30,18 @@ A: bfd7c2bb against 6dddaab2, which has other changes too, alternately on 32 cor
 So the last five rows could hide a difference of about 5%. Four of `crowded`'s tenants were read: they had 55 to 77% of their links before, and 58 to 86% after, but for one reading of 36%.
 B: one run, on two to four cores of a busy machine. The three rows that the ports cure take their "before" from [the corpus's record](uneven-machines.md).
 
+Timed again on b72119b7 with fewer side by side, three runs each. In the first, the machine's host took some of its cores. `larkspur` and `policed` alternated with bfd7c2bb.
+
+| | bfd7c2bb | b72119b7 |
+| --- | --- | --- |
+| `blinking-link-of-six`; `blinking-link` | | 2.48, 2.43, 2.45; 3.22, 3.02, 2.90 |
+| `shaped-udp`; `bond` | | 2.20, 2.16, 2.16; 2.25, 2.01, 1.89 |
+| `flow-limit`; `congested-routes`, six steps | | 1.74, 1.73, 1.74; 1.86, 1.78, 1.77 |
+| `policed` | 2.94, 2.56, 2.48 | 2.91, 2.54, 2.51 |
+| `larkspur` | 2.49, 2.45, 2.42 | 2.66, **3.72**, 2.42 |
+
+That 3.72 has one step of 9.39 s, which is not explained. A needless trial of TCP would look so. Five smaller runs that logged every trial and block had none, and no such step.
+
 ## Ports
 
 The lead still decides one rate. The lane only divides it, so the ports' queues come level and the lead sees one link.
@@ -52,6 +64,9 @@ One lane with a real lead, in virtual time: means of eight links of 20 and 60 Mb
 We expected the mean to win, since it is the backlog over the rate. It overflows less, but the lead then finds tenants that are not there. With the first gains the weights swung, with a period of 0.75 s.
 
 - **A trickle keeps to one port,** as do pings and control frames. Spread over all, a lone lost packet took 73 ms to repair, where 60 is allowed. A lag that has not been measured for half a second is now forgotten too.
+- **On one route, many ports must act as one.** At first a port's lag came from its last delay, which beside tenants is only the common queue's swing. Loss was reported later, and one test of shares failed.
+  Now it counts only once packets have been reordered. In twelve draws of that test, rivals then get the same share with 16 ports as with one: 59.4 to 61.7%, where it asks for 60%. So three of those draws fail with either, because the lead takes about 0.37 of the link when told 0.25.
+  Going by the routes' lengths alone lost: a bond fell to 0.23 of its capacity.
 - **A port whose packets arrive may still be swallowed.** We first counted it as working, and a firewall that took only its answers was never left. The old test of swallowed ports found that.
 
 ## UDP against TCP

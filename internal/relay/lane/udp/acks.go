@@ -115,8 +115,8 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	if !s.up && !s.rate.Swamped() { // which is no outage: the link has shrunk, and the lead must hear of what it lost
 		s.revived = s.now
 	}
-	overtaken := newest.at
-	if s.now-s.reordered < reorderMemory {
+	overtaken, reordered := newest.at, s.now-s.reordered < reorderMemory
+	if reordered {
 		overtaken -= max(min(a.lateBy*5/4, s.rate.RTT()), leastReorder)
 	}
 	for n, word := s.first, a.word(s.first); n <= a.newest; n++ {
@@ -124,7 +124,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 			word = a.word(n)
 		}
 		p, arrived := s.sent.At(int(n-s.first)), word>>(n%64)&1 != 0
-		if !p.resolved && (arrived || (p.at <= overtaken && p.at <= newest.at-s.ports.lag(s.now, int(p.port), int(newest.port)))) {
+		if !p.resolved && (arrived || (p.at <= overtaken && p.at <= newest.at-s.ports.lag(s.now, int(p.port), int(newest.port), reordered))) {
 			s.resolve(p, arrived)
 		}
 	}

@@ -48,6 +48,7 @@ type ports struct {
 	last        int // carried the last batch
 
 	mean      time.Duration // of the last few delays
+	noise     time.Duration // the mean error of that and a port's excess, as a forecast of its delay
 	shortest  time.Duration // of the ports' least delays
 	nearest   time.Duration // of their excesses
 	weighedAt time.Duration
@@ -162,6 +163,7 @@ func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Durati
 	ps.mean += (delay - ps.mean) / meanOf
 	p.timed, p.timedAt, p.delay, p.times = number, now, delay, min(p.times+1, excessOf)
 	p.excess += (delay - ps.mean - p.excess) / time.Duration(p.times)
+	ps.noise += ((delay - ps.mean - p.excess).Abs() - ps.noise) / (meanOf * excessOf)
 	p.delays.Add(now, delay)
 	p.queued, p.timings = p.queued+delay-p.delays.Least(), p.timings+1
 
@@ -174,26 +176,28 @@ func (ps *ports) time(now time.Duration, i int, number uint64, delay time.Durati
 }
 
 // longer returns how much longer a port's route is than the shortest. Its least delay may only have missed the
-// moment when a common queue was empty, so it must also have been slower than others that were timed beside it.
+// moment when a common queue was empty, so it must also have been slower than others that were timed beside it,
+// by more than the swings of that queue explain.
 func (ps *ports) longer(i int) time.Duration {
 	p := &ps.all[i]
-	if by := p.delays.Least() - ps.shortest; p.times > 0 && by > noQueue/2 && p.excess-ps.nearest > by/2 {
+	if by := p.delays.Least() - ps.shortest; p.times > 0 && by > noQueue/2 && p.excess-ps.nearest > max(by/2, 2*ps.noise) {
 		return by
 	}
 	return 0
 }
 
-// lag returns for how long a packet of one port may be overtaken by one of another.
-func (ps *ports) lag(now time.Duration, i, by int) time.Duration {
+// lag returns for how long a packet of one port may be overtaken by one of another. Unless packets have been reordered,
+// their delays differ only by the swings of a common queue, and waiting for those would hold up the news of its losses.
+func (ps *ports) lag(now time.Duration, i, by int, reordered bool) time.Duration {
 	const fresh = time.Second / 2
 	p := &ps.all[i]
 	switch {
 	case i == by:
 		return 0
-	case p.times == 0:
+	case p.times == 0 && reordered:
 		return untimedLag
-	case now-p.timedAt > fresh:
-		return ps.longer(i)*5/4 + noQueue/2
+	case !reordered || now-p.timedAt > fresh:
+		return ps.longer(i) * 5 / 4
 	}
 	return min(max(p.delay-ps.all[by].delay, 0)*5/4+noQueue/2, 4*untimedLag)
 }

@@ -44,10 +44,11 @@ No wrong run gave an error. The four need an abort at a healthy site: with `min_
 The prototype left three wrong answers as limits. Each is now right, or an error that names the line which settles it.
 
 - **Plain attributes.** To hand them over would tear a cache from its key. To compare them as the state is loaded would stop a script that works them out from the iteration.
-  So they are compared in the first sum after a jump, which the site may only replay. Every sum therefore carries 64 buckets of the attributes that have changed, 2 KB. A bucket in which the members differ is each site's own.
-  Two names in one bucket can hide each other, and with one member left an attribute that is each site's own stops the newcomer.
+  So they are compared in the first sum after a jump, which the site may only replay. Every sum therefore carries all their values, hashed by name into four tables of 64 slots, 8 KB. A slot in which members have ever differed is each site's own.
+  The first version compared only what had changed since each process began, in one table. An independent check broke that four ways: a value restored with a checkpoint was missed, one set between epochs stopped a right site,
+  with two sites any value of a site's own stopped the one that returned, and one such value hid another in its slot. It also found that ranks which fill a dict in different orders divided the snapshot wrongly.
 - **Unsaved buffers.** The search for a cache's key through whole models is gone. Those that no pass has written are handed over, as DDP's constructor does, unless the models' attributes differed at the start, which is an error.
-  Those that DDP broadcasts are compared. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
+  Those that DDP broadcasts are compared after the forward pass: compared with the state, a cache that a returning site had yet to fill stopped every site. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
 - **Bytes** are compared, unless `ignore()` names them.
 
 ## DiLoCo
@@ -62,7 +63,9 @@ It already repeated only its sum. Its check of a site that jumps counted the ste
   It would also decay twice in a script that levels a scheduler by hand, and a site would have to begin at a send and not at a round's start.
 - **Outer rates are carried,** with the buffers of a member that has trained furthest. They are taken at the send, since the step is sealed then.
 - **A loop that is left.** `with diloco:` would have broken every script, and a save inside that block after a `break` would still be wrong. So the question is asked when the model is saved:
-  is the frame that took the last iteration still within its `for` statement? That needs no code at the `break`, and sees through a `zip` that is kept.
+  has the iterator been freed, or is the `for` statement that took the last iteration no longer running? That needs no code at the `break`, and sees through a `zip` that is kept.
+  It reads the asker's bytecode, which is a guess where the rule is to be told or to refuse. The first version refused whenever it could not find the loop, and so stopped right scripts that wrap the iterator in a class or call `next()`.
+  Now it raises only when it knows. [It misses](bugs/left-loop-only-warns.md) a script that only evaluates the model or reads its parameters. Requiring `with diloco:` would mend those after the block, at the price of every existing script, and is still open to choose.
 
 ## Fixed jobs
 

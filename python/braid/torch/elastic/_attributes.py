@@ -1,14 +1,14 @@
 """What modules hold outside their state_dict(). A site that jumps to the members' iteration is not given their changes to that.
 
 It may make them itself, as a script does that works a value out from the iteration. So they are compared in its first sum,
-after its forward pass. A value in which the members differ from each other is each site's own.
+after its forward pass. A value in which members have ever differed from each other is each site's own.
 """
 
 from __future__ import annotations
 
 import enum
 import functools
-import zlib
+import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -20,7 +20,10 @@ from .._compat.modules import is_wrapper, own_attributes, own_parameters
 from .._models._guard import digest
 from ._unsaved import Unsaved
 
-_BUCKETS = 64  # the names of attributes that have changed are hashed to so many places in a claim
+# A name is hashed to a slot in each table, and its value goes unseen only if all those hold one that is each site's own.
+# With five such names that befalls one in 30,000.
+_TABLES, _WIDTH = 4, 64
+_SLOTS = _TABLES * _WIDTH
 _NONE = -(1 << 62)  # in a claim, for what is left to other sites
 # Every iteration reads them, and a module may hold a data set.
 _MOST_ITEMS, _MOST_LETTERS, _MOST_DEPTH = 256, 1024, 3
@@ -94,65 +97,86 @@ def read(models: Iterable[torch.nn.Module]) -> dict[str, list[object]]:
     return found
 
 
-def _bucket_of(name: str) -> int:
-    return zlib.crc32(name.encode()) % _BUCKETS
+@functools.cache
+def _slots_of(name: str) -> set[int]:
+    places = hashlib.blake2b(name.encode(), digest_size=_TABLES).digest()
+    return {table * _WIDTH + place % _WIDTH for table, place in enumerate(places)}
 
 
 class Undeclared:
     """The plain attributes and the unsaved buffers of some models. Call begin() as training does, and look() for each sum.
 
+    One more slot is for the buffers that DDP would keep equal, which are never each site's own.
+
     Attributes:
-        changed: The names of those that have changed since, here or at a site that this one had its state from.
         is_on_trial: The site has jumped, and has yet to be compared.
     """
 
-    CLAIM_LENGTH = 4 * _BUCKETS
+    CLAIM_LENGTH = 4 * (_SLOTS + 1)
 
     def __init__(self, models: list[torch.nn.Module], unsaved: Unsaved) -> None:
         self._models, self._unsaved = models, unsaved
-        self._first: dict[str, str] = {}
-        self._buckets = [0] * _BUCKETS
-        self.changed: set[str] = set()
+        self._values: dict[str, str] = {}
+        self._names: set[str] = set()  # those that the members have too, for an error's sake
+        self._own: set[int] = set()  # the slots in which members have differed
+        self._slots = [0] * (_SLOTS + 1)
         self.is_on_trial = False
 
     def begin(self) -> None:
         self._unsaved.begin({name: digest(values) for name, values in read(self._models).items()})
-        self._first = self._read()
 
-    def _read(self) -> dict[str, str]:
+    def save(self) -> tuple[list[int], list[str]]:
+        return sorted(self._own), sorted(self._values)
+
+    def load(self, own: list[int], names: list[str]) -> None:
+        self._own, self._names = set(own), set(names)
+
+    def look(self, afresh: bool) -> None:
+        """``afresh`` reads large buffers even if PyTorch has counted no write to them."""
         values = read(self._models)
-        for name, number in self._unsaved.digests():
+        for name, number in self._unsaved.digests(afresh=afresh or self.is_on_trial):
             values[name.rpartition(".")[2]].append(number)
-        return {name: repr(each) for name, each in values.items() if not self._unsaved.ignores(name)}
-
-    def look(self) -> None:
-        now = self._read()
-        if now != self._first:
-            self.changed.update(name for name, _ in now.items() ^ self._first.items())
-        self._buckets = [0] * _BUCKETS
-        for name in self.changed:
-            self._buckets[_bucket_of(name)] ^= digest((name, now.get(name)))
+        known = ((name, each) for name, each in values.items() if any(value is not None for value in each))
+        now = {name: repr(each) for name, each in known if not self._unsaved.ignores(name)}
+        for name, value in now.items() ^ self._values.items():
+            number = digest((name, value))
+            for slot in _slots_of(name):
+                self._slots[slot] ^= number
+        self._values, self._slots[_SLOTS] = now, digest(self._unsaved.to_compare(afresh=False))
 
     def claim(self) -> list[int]:
-        """Numbers whose maxima bound the buckets of the sites that are not on trial, and then of those that are."""
-        own, none = [*self._buckets, *(-number for number in self._buckets)], [_NONE] * 2 * _BUCKETS
+        """Numbers whose maxima bound the slots of the sites that are not on trial, and then of those that are."""
+        own, none = [*self._slots, *(-number for number in self._slots)], [_NONE] * 2 * len(self._slots)
         return none + own if self.is_on_trial else own + none
 
-    @staticmethod
-    def _lacking(maxima: Sequence[int], bounds: Sequence[int]) -> set[int]:
-        """The buckets in which the members agree, and these bounds are not theirs."""
-        agreed = (i for i in range(_BUCKETS) if maxima[i] == -maxima[_BUCKETS + i])
-        return {i for i in agreed if bounds[i] > maxima[i] or bounds[_BUCKETS + i] > maxima[_BUCKETS + i]}
+    def _differing(self, maxima: Sequence[int]) -> set[int]:
+        return {i for i, (most, least) in enumerate(zip(maxima, maxima[_SLOTS + 1 : 2 * (_SLOTS + 1)])) if most > -least}
+
+    def _lacking(self, maxima: Sequence[int], bounds: Sequence[int]) -> set[int]:
+        """The slots in which the members agree, and these bounds are not theirs."""
+        if maxima[0] == _NONE or bounds[0] == _NONE:
+            return set()
+        beyond = {i % (_SLOTS + 1) for i, (bound, theirs) in enumerate(zip(bounds, maxima)) if bound > theirs}
+        return beyond - self._own - self._differing(maxima)
 
     def counts(self, maxima: Sequence[int]) -> bool:
-        return not self._lacking(maxima, maxima[2 * _BUCKETS :])
+        return not self._lacking(maxima, maxima[self.CLAIM_LENGTH // 2 :])
+
+    def accept(self, maxima: Sequence[int]) -> list[str]:
+        """The sum counts. Returns the names of the buffers that have drifted apart, though DDP would keep them equal."""
+        differing = self._differing(maxima)
+        self._own, self.is_on_trial = self._own | differing - {_SLOTS}, False
+        names = [name for name, _ in self._unsaved.to_compare(afresh=False)] if _SLOTS in differing else []
+        return [name for name in names if _slots_of(name.rpartition(".")[2]) <= differing] or names
 
     def judge(self, maxima: Sequence[int]) -> str:
         """Why this site must stop, if so."""
-        lacking = self._lacking(maxima, self.claim()[2 * _BUCKETS :]) if self.is_on_trial else set()
+        lacking = self._lacking(maxima, self.claim()[self.CLAIM_LENGTH // 2 :])
         if not lacking:
             return ""
-        names = sorted(name for name in self.changed if _bucket_of(name) in lacking) or ["an attribute that it lacks"]
+        suspect = lacking | self._own | self._differing(maxima)
+        known = sorted(name for name in self._names | self._values.keys() if _slots_of(name) & lacking)
+        names = [name for name in known if _slots_of(name) <= suspect] or ["an attribute that it lacks"]
         listed, buffers = ", ".join(map(repr, names)), {name.rpartition(".")[2] for name, _ in self._unsaved.digests()}
         cure = f"give Elastic attributes=braid.torch.Attributes(model, {listed})"
         if buffers.issuperset(names):

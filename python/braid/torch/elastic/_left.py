@@ -1,6 +1,7 @@
 """Until DiLoCo's last sync, the model is the site's own. A script that has left the loop may take it for the common one.
 
-No code of Braid's need run at a ``break``. So the question is asked when the model is saved: is the script still in its loop?
+No code of Braid's need run at a ``break``. So the question is asked when the model is saved, which raises only if the
+loop is known to have been left: its iterator has been freed, or its `for` statement is no longer running.
 """
 
 from __future__ import annotations
@@ -28,21 +29,20 @@ _LEFT = (
 @functools.lru_cache(maxsize=64)
 def _lines_of_loop(code: CodeType, offset: int) -> range:
     """Those of the `for` statement that is asking for an item there, if one is."""
-    instructions = list(dis.get_instructions(code))
-    asking = [each for each in instructions if each.offset <= offset][-1]
+    asking = [each for each in dis.get_instructions(code) if each.offset <= offset][-1]
     if asking.opname != "FOR_ITER":
         return range(0)
-    inside = (each.positions for each in instructions if asking.offset <= each.offset < asking.argval)
-    lines = [place.lineno for place in inside if place and place.lineno]
+    lines = [line for start, end, line in code.co_lines() if line and asking.offset < end and start < asking.argval]
     return range(min(lines), max(lines) + 1)
 
 
 class OwnModel:
-    """From begin() to lift(), refuses to save or copy the model outside the `for` statement that last took an iteration."""
+    """From begin() to lift(), refuses to save or copy the model once its loop has been left."""
 
     def __init__(self, model: torch.nn.Module) -> None:
         self._model, self._embargo, self._allowed = model, Embargo(), 0
-        self._loop: tuple[int, CodeType | None, range] = 0, None, range(0)  # its frame is not kept, or its variables would be
+        self._loops: list[tuple[int, CodeType, range]] = []  # their frames are not kept, or their variables would be
+        self.is_left = False
 
     def begin(self) -> None:
         self._embargo = Embargo([self._model], self._check)
@@ -50,12 +50,16 @@ class OwnModel:
     def lift(self) -> None:
         self._embargo.lift()
 
-    def note_asker(self, frame: FrameType | None) -> None:
-        """A generator, such as a progress bar, only passes the iterations on."""
-        while frame and frame.f_code.co_flags & inspect.CO_GENERATOR:
-            frame = frame.f_back
-        if frame:
-            self._loop = id(frame), frame.f_code, _lines_of_loop(frame.f_code, frame.f_lasti)
+    def note_askers(self, frame: FrameType | None) -> None:
+        """An iterator only passes the iterations on. A generator may do so, as a progress bar does, or be the loop itself."""
+        self._loops = []
+        while frame := frame and frame.f_back:
+            code = frame.f_code
+            if code.co_name != "__next__":
+                lines = _lines_of_loop(code, frame.f_lasti)
+                self._loops += [(id(frame), code, lines)] if lines else []
+                if not code.co_flags & inspect.CO_GENERATOR:
+                    return
 
     @contextlib.contextmanager
     def allowed(self) -> Iterator[None]:
@@ -66,8 +70,13 @@ class OwnModel:
             self._allowed -= 1
 
     def _check(self) -> None:
-        number, code, lines = self._loop
+        if self._allowed:
+            return
         frames = (each for top in current_frames().values() for each in traceback.walk_stack(top))
-        is_inside = any(id(frame) == number and frame.f_code is code and line in lines for frame, line in frames)
-        if not (self._allowed or is_inside):
+        running = {(id(frame), frame.f_code): line for frame, line in frames}
+        for number, code, lines in self._loops:
+            suspended_at = lines[0] if code.co_flags & inspect.CO_GENERATOR else 0
+            if running.get((number, code), suspended_at) not in lines:
+                raise BraidError(_LEFT)
+        if self.is_left:
             raise BraidError(_LEFT)

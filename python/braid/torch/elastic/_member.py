@@ -239,7 +239,7 @@ class Member:
         self._called_at, self._attempt = self._iteration, None
         self._begin_epoch(call)
         while self._get_ready(iterations):
-            self._guard.measure(self._to_compare)
+            self._guard.measure(self._state.digests)
             epochs.stamp(self._iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
             attempt = self._attempt = Attempt(self._iteration)
             self._begin_iteration()
@@ -484,9 +484,6 @@ class Member:
             )
         self._note_failure(BraidError("the sum does not count: a site that has fetched the state was not level with the members"))
 
-    def _to_compare(self, is_closing: bool = False) -> Digests:
-        return self._state.digests() + self._unsaved.to_compare()
-
     def _compare(self) -> None:
         """Naming a difference takes another step. If that fails, the states differ all the same."""
         try:
@@ -655,7 +652,7 @@ class Member:
 
     def _progress(self, passes_over: bool = False) -> tuple[Any, ...]:
         """What travels with the state."""
-        of_replica = self._replica.with_gradients(), self._replica.buffer_teams, sorted(self._undeclared.changed)
+        of_replica = self._replica.with_gradients(), self._replica.buffer_teams, self._undeclared.save()
         return self._iteration, vars(self._epochs.history), self._closed_at, self._guard.wait, passes_over, of_replica
 
     def _place_of(self, part: Bytes) -> tuple[int, History]:
@@ -668,8 +665,8 @@ class Member:
         self._loaded = False
         try:
             self._iteration, history, self._closed_at, self._guard.wait, passes_over, of_replica = self._state.load(part, source, first)
-            with_gradients, buffer_teams, changed = of_replica
-            self._undeclared.changed.update(changed)
+            with_gradients, buffer_teams, undeclared = of_replica
+            self._undeclared.load(*undeclared)
             epochs.history = History(**history)
             self._replica.reset_gradients(with_gradients)
             self._replica.buffer_teams = self._replica.count_buffer_teams() if first else buffer_teams
@@ -702,7 +699,7 @@ class Member:
 
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
-        job, digests, began = self._job, self._to_compare(is_closing=True), time.monotonic()
+        job, digests, began = self._job, self._state.digests(), time.monotonic()
         straggles, error = _MOST_STRAGGLES * (self._epochs.history.broke_at == self._iteration), None
         has_grace = bool(job._spec["grace_ms"])
         if has_grace and self._returning_since is not None:  # sites may have been late in turn for longer than the timeout

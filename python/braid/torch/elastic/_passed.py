@@ -11,10 +11,10 @@ import torch
 from ...errors import BraidError
 
 
-def _always_saved(part: Any) -> Any:
-    """A model may be saved without its wrappers, but not without its first layer."""
+def _layers_of(part: Any) -> list[Any]:
+    """A model may be saved without its wrappers, or only in part."""
     layers = part.modules() if isinstance(part, torch.nn.Module) else ()
-    return next((layer for layer in layers if list(layer.parameters(recurse=False))), part)
+    return [layer for layer in layers if list(layer.parameters(recurse=False))] or [part]
 
 
 class Embargo:
@@ -22,7 +22,7 @@ class Embargo:
 
     def __init__(self, parts: Iterable[Any] = (), check: Callable[[], None] | None = None) -> None:
         self._check = check
-        hooked = (layer for layer in map(_always_saved, parts) if hasattr(layer, "register_state_dict_pre_hook"))
+        hooked = (layer for part in parts for layer in _layers_of(part) if hasattr(layer, "register_state_dict_pre_hook"))
         self._hooks = [layer.register_state_dict_pre_hook(self) for layer in hooked]
 
     def __call__(self, *arguments: object) -> None:

@@ -19,7 +19,6 @@ from ._epochs import Verdict
 from ._member import Attempt, Member
 from ._rates import Used
 from ._replica import Buffers
-from ._state import Digests
 
 _GOES_ON = 1 << 62  # in a claim, in place of the iteration at which the script has stopped
 _UNSYNCED = (
@@ -58,10 +57,6 @@ class Rounds(Member):
     def attempts(self, rounds: int) -> Iterator[Attempt]:
         """A round comes again if its sync has not counted."""
         return self._loop(inspect.currentframe(), rounds, 0)
-
-    def _to_compare(self, is_closing: bool = False) -> Digests:
-        """Unsaved buffers belong to each site's own model, which need be the others' only at the end. One look tells sooner."""
-        return super()._to_compare() if is_closing or self._iteration == 1 else self._state.digests()
 
     def _new_job(self, join: Callable[[], Job]) -> Job:
         """Each rank tries again by itself, since another may have got in just before its own deadline."""
@@ -156,6 +151,9 @@ class Rounds(Member):
         team = self._site.in_teams(self._replica.teams)
         for tensor in tensors:
             tensor.copy_(team.broadcast(tensor.flatten().clone(), 0).view(tensor.shape))
+
+    def unsaved_digests(self) -> list[tuple[str, int]]:
+        return self._unsaved.to_compare()
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""

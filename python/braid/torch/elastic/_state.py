@@ -32,13 +32,23 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> Any: ...
 
 
+def _in_order(value: Any) -> Iterator[Tensor]:
+    """The same at all the ranks that divide them, however each has filled its dicts."""
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, (dict, list, tuple)):
+        for item in [value[key] for key in sorted(value, key=str)] if isinstance(value, dict) else value:
+            yield from _in_order(item)
+
+
 class Snapshot(pickle.Pickler):
     """This rank's part of a state. ``keep`` is given the number and the shard of each tensor that falls to it."""
 
     def __init__(self, content: dict[str, Any], team: Channel, unsaved: Unsaved, keep: Callable[[int, Tensor], Tensor]) -> None:
         super().__init__(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
         self._size, self._rank, self._unsaved, self._keep = team.size, team.rank, unsaved, keep
-        self._count, self._gpus = 0, set()
+        self._numbers = {id(tensor): number for number, tensor in enumerate(_in_order(content) if team.size > 1 else [])}
+        self._count, self._gpus = max(self._numbers.values(), default=-1) + 1, set()
         self.tensors: dict[int, Tensor] = {}
         with torch.no_grad():
             self.dump(content)
@@ -48,7 +58,7 @@ class Snapshot(pickle.Pickler):
     def reducer_override(self, tensor: Any) -> Any:
         if not isinstance(tensor, Tensor):
             return NotImplemented
-        number, layout, self._count = self._count, None, self._count + 1
+        number, layout, self._count = self._numbers.get(id(tensor), self._count), None, self._count + 1
         if hasattr(tensor, "to_local"):
             layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
             tensor = tensor.to_local()
@@ -91,9 +101,6 @@ class State:
 
     def advice_on(self, name: str) -> str:
         """A sentence on a part that differs, if it may be meant to."""
-        if name in dict(self._unsaved.to_compare()):
-            own = f"call ignore({name.rpartition('.')[2]!r}) before the loop if each site may have its own"
-            return f". DDP would keep that buffer equal, but it is in no state_dict(): register it with persistent=True, or {own}"
         if isinstance(dict(self.named()).get(name), (bytes, bytearray)):
             return f". If equal states may differ in those bytes, as pickles do, call ignore({name!r}) before the loop"
         return ""

@@ -1,7 +1,7 @@
 """Buffers with persistent=False, which no state_dict() has. Nothing tells a cache from state, so they are treated as DDP does.
 
     Every site begins with the first one's. So those that no pass has written travel with each state.
-    Those that DDP would keep equal among its ranks must stay equal among the sites, and are compared with the state.
+    Those that DDP would keep equal among its ranks must stay equal among the sites, and are compared after a forward pass.
 """
 
 from __future__ import annotations
@@ -22,6 +22,13 @@ Tensor = torch.Tensor
 Index = tuple[list[str], dict[str, int]]
 
 _SMALL = 4096  # elements. A write through .data shows only in the values, so those of a small buffer are always read
+
+
+def advice_on(name: str) -> str:
+    return (
+        "DDP would keep that buffer equal, but it is in no state_dict(): register it with persistent=True, "
+        f"or call ignore({name.rpartition('.')[2]!r}) before the loop if each site may have its own"
+    )
 
 
 def _can_travel(tensor: Tensor) -> bool:
@@ -85,8 +92,8 @@ class Unsaved:
             known = self._known[name] = buffer, version_of(buffer), digest(buffer)
         return known[2]
 
-    def to_compare(self) -> list[tuple[str, int]]:
-        return self.digests(self._kept_equal, afresh=True)
+    def to_compare(self, afresh: bool = True) -> list[tuple[str, int]]:
+        return self.digests(self._kept_equal, afresh)
 
     def _unwritten(self) -> dict[str, Tensor]:
         now = dict(self.digests(afresh=True))

@@ -206,9 +206,10 @@ class DiLoCo:
                 if iteration is None:
                     return
                 self._common.freezes.loaded = None
-                self._own_model.note_asker(inspect.currentframe())
+                self._own_model.note_askers(inspect.currentframe())
                 yield iteration
         except GeneratorExit:
+            self._own_model.is_left = True
             if not self._progress.has_stopped:
                 self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
             raise
@@ -276,7 +277,7 @@ class DiLoCo:
                 sent = range(fragments) if number == last else [number % fragments]
                 work = {fragment: self._work_on(fragment, number, send_at) for fragment in sent}
                 exchange = Exchange(common, work, self._rates)
-                self._used.note_send(common.iteration - self._delay)
+                self._used.note_send(common.iteration - self._delay, rounds.unsaved_digests())
             reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
             rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time())
             if trains:

@@ -20,7 +20,7 @@ from typing import Any
 import torch
 
 from ..._arrays import Bytes
-from ...errors import BraidError, ExcludedError
+from ...errors import BraidError, DivergedError, ExcludedError
 from .. import _compat
 from .._data._collectives import Collective
 from ._epochs import Epochs, Verdict
@@ -29,6 +29,7 @@ from ._packed import Packed
 from ._passed import Embargo
 from ._replica import Replica
 from ._state import Snapshot, Stateful
+from ._unsaved import advice_on
 
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends: turn that off, and compile only the model"
 
@@ -94,7 +95,7 @@ class Elastic(Member):
                 raise BraidError(_COMPILED_AUTOGRAD)
             if not _compat.autograd.after_outermost_pass(self._end_pass):
                 raise BraidError("gradients must be reduced inside backward(), and not as a pipeline's schedule does")
-            self._undeclared.look()
+            self._undeclared.look(afresh=self._guard.wait <= 0)
         self._send(*collectives)
 
     def _claim(self) -> list[int]:
@@ -113,7 +114,8 @@ class Elastic(Member):
             self._leave_if_any(self._undeclared.judge(maxima[:length]), "another of its ranks lacks a change to its modules")
         if not self._undeclared.counts(maxima[:length]):
             return Verdict.VOID
-        self._undeclared.is_on_trial = False
+        if drifted := self._undeclared.accept(maxima[:length]):
+            raise DivergedError(drifted[0], self._job.members, [], advice_on(drifted[0]))
         return verdict
 
     @_compat.dynamo.untraced_hook

@@ -63,13 +63,12 @@ def saving_without_it(rank, how, last, then):
 
     def learn(iteration):
         learner.learn(iteration, [learner.diloco.rank])
-        if how != "next":
-            copy.deepcopy(learner.model.module).state_dict()  # which is allowed inside the loop
+        copy.deepcopy(learner.model.module).state_dict()  # which is allowed inside the loop
 
     for_each(how, learner.diloco.iterations(COUNT), last, learn)
     if then:
         getattr(learner.diloco, then)()
-    for save in learner.model.state_dict, learner.model.module.state_dict, lambda: copy.deepcopy(learner.model.module):
+    for save in learner.model.state_dict, learner.model.module[2].state_dict, lambda: copy.deepcopy(learner.model.module):
         with pytest.raises(BraidError, match=r"call diloco.finish\(\)"):
             save()
     with learner.diloco.own_model():
@@ -84,6 +83,51 @@ def test_without_it_no_site_saves_its_own_model_unawares(sites, how, last, then)
     sites.launch(saving_without_it, how=how, last=last, then=then)
     assert all(isinstance(end, list) for end in sites.ends()) and warned(sites) == 3
     assert {rank.exitcode for site in SITES for rank in sites._launches[site][1]} == {0}, "a launcher would restart it"
+
+
+class Counting:
+    def __init__(self, iterations):
+        self._iterations = iterations
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self._iterations)
+
+
+def in_a_generator(rank):
+    """A class passes the iterations on, and is kept."""
+    learner = Learner(network()).join()
+
+    def fit(iterations):
+        for iteration in iterations:
+            learner.learn(iteration, [learner.diloco.rank])
+            yield learner.weights()
+            if iteration == LAST:
+                break
+        rank.note(f"{rank.site} has left")
+        learner.weights()
+
+    for _ in fit(Counting(learner.diloco.iterations(COUNT))):
+        learner.weights()
+
+
+def test_a_loop_may_be_wrapped_and_in_a_generator(sites):
+    sites.launch(in_a_generator)
+    assert failed(sites.ends(), "BraidError", "call diloco.finish()") and all(sites.has(f"{site} has left") for site in SITES)
+
+
+def reading_parameters(rank):
+    learner = Learner(network()).join()
+    for_each("break", learner.diloco.iterations(COUNT), LAST, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+    return [parameter.tolist() for parameter in learner.model.parameters()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
+def test_without_it_sites_use_one_model_or_get_an_error(sites):
+    sites.launch(reading_parameters)
+    assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
 
 
 def adding(rank, ends, delay):

@@ -74,13 +74,14 @@ Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and t
 
 - **The reprieve.** A loop that retried outlasted the timeout and the reprieve, and had to name its iterations. So a named iteration's steps get both, and others time out as before. To give every step both would make a timeout of 5 s take 65.
 - **What only refuses stays:** the guard of weights, the comparison of passes, and the marks that show a `zero_grad()` which FSDP2's held gradients miss.
+- **The check that FSDP2's ranks have stopped together** went with the retries at first. Without it, `settle()` at one shard waited for a neighbour that was waiting for it, so it is back.
 - **An abort still puts lone calls' tensors back,** so that a script which catches the error may save them. Dropping that would save a copy of each, and was not tried.
 
 ## Which test replaces which
 
 | Was | Is |
 | --- | --- |
-| `test_elastic_traces.py` and `test_elastic_bodies.py`: a launch for each form, of which many were expected to fail or to stop | `test_aborts_change_no_bit_of_a_run`: 17 forms in one launch, each bit for bit. The sharded case is `test_a_loop_with_no_block_is_given_each_iteration_once` |
+| `test_elastic_traces.py` and `test_elastic_bodies.py`: a launch for each form, of which many were expected to fail or to stop | `test_aborts_change_no_bit_of_a_run`: 18 forms in one launch, each bit for bit. The sharded case is `test_a_loop_with_no_block_is_given_each_iteration_once` |
 | Their tests of loops that are left, and of iterators that are dropped | Nothing happens at either now. `test_a_site_that_was_left_out_saves_nothing_until_it_has_the_members_state` |
 | The tests of `Keys`, and of modules that take all or none | `test_what_may_be_a_cache_is_taken_only_with_an_equal_key` and the two after it |
 | A count in an unsaved buffer reaches a site that returns | It must be persistent: `test_a_site_that_lacks_what_the_members_have_written_to_one_stops` |
@@ -88,6 +89,6 @@ Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and t
 | | `test_elastic_drawn_faults.py`: kills, cuts and aborts of scripts with side effects, against one process |
 | Drawn loops and models that retried (`failing_loop_ranks.py`, `test_drawn_models.py`, `native_ranks.py`) | The same loops with votes in doubt, against one process or Gloo. A drawn abort must then end every rank, with its weights unchanged |
 | Drawn programs with aborts and signals | The same, on a group whose `Sync` raises `AbortedError` as a script's own does |
-| `test_interrupted_loops.py`, `test_lagging.py`, `test_retry_loops.py`, and the signals of `place_ranks.py`, `setback_ranks.py` and the sharded cases: right, or refused | Always refused: the `signals` and `failures` of `test_positions.py` |
+| `test_interrupted_loops.py`, `test_lagging.py`, `test_retry_loops.py`, and the signals of `place_ranks.py`, `setback_ranks.py` and the sharded cases: right, or refused | Always refused: the `signals` and `failures` of `test_positions.py`. `test_stops.py` has signals at drawn lines |
 | `test_model_state.py`, `test_restart.py`, `test_held_objects.py`, `test_rollbacks.py`, `test_reloads.py`, `test_stray_gradients.py`, `test_refused_retries.py`, `test_stop_flags.py` | Gone with what they tested. Their cases of drift, of interrupted callbacks and of a flag under `Elastic` have moved |
 | The examples' rehearsed aborts, and the audit's on the backend | Gone. The audit's `Sync` job still aborts on purpose |

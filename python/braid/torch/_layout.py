@@ -221,6 +221,7 @@ class Layout:
             raise BraidError(f"BRAID_SITES has {self.mailbox.site}/{run.first_host}: name one of this launch's hosts, such as {min(hosts)}")
         if meets := self.rank == hosts.index(run.first_host):
             cards, meeting = self.mailbox.across_restarts(lambda: run.meet(self.cards, timeout))
+            store.set(f"{key}/name", run.name[:40])  # for those who read of its jobs
             store.set(key, _pack(cards))
 
         def watch(joining: Future[Job]) -> None:
@@ -236,7 +237,8 @@ class Layout:
 
         store.wait([key], timedelta(seconds=2 * timeout))  # the error of the rank that meets is the one that says why
         cards = _unpack(store.get(key))
-        world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox, len(cards) > len(self.cards))
+        name = f"{store.get(f'{key}/name').decode()}-{cards[0].token}"
+        world = Layout(name, cards, cards.index(self.cards[self.rank]), self.mailbox, len(cards) > len(self.cards))
         world._watch = watch
         return world
 

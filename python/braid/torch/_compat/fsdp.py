@@ -9,7 +9,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from .groups import Work, wrap
+from .groups import Work, native_groups, wrap
 from .stack import callers
 from .trainers import WhenImported
 
@@ -112,6 +112,12 @@ class Unit:
     @property
     def has_all_reduce_hook(self) -> bool:
         return self._group._all_reduce_hook is not None
+
+    @property
+    def site_groups(self) -> list[dist.ProcessGroup]:
+        """The groups of PyTorch's own on which its passes make collectives: as for its shards, or tensor parallelism."""
+        groups = [self.shards, *(group for parameter in self.parameters for group in parameter.device_mesh.get_all_groups())]
+        return [group for group in native_groups() if any(group is used for used in groups)]
 
     @property
     def whole_parameters(self) -> list[Any]:

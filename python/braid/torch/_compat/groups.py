@@ -104,6 +104,16 @@ def count() -> int:
     return len(dist.distributed_c10d._world.pg_map)
 
 
+def native_groups() -> list[dist.ProcessGroup]:
+    """This rank's groups whose calls Braid does not see, if they have other ranks."""
+    return [group for group in list(dist.distributed_c10d._world.pg_map) if not isinstance(group, ProcessGroup) and group.size() > 1]
+
+
+def collectives_made(group: dist.ProcessGroup) -> int:
+    """How many this rank has started on a group of PyTorch's own."""
+    return sum(group._get_backend(device)._get_sequence_number_for_group() for device in group._device_types)
+
+
 def around_new_groups(prepare: Callable[[], None], spans_sites: Callable[[list[int] | None], bool]) -> None:
     """Have nothing that spans sites meet in a launch's store, where it would wait for ever.
 

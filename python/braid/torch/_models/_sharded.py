@@ -3,23 +3,48 @@
 from __future__ import annotations
 
 import functools
+import time
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
+import torch.distributed as dist
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from .. import _compat
 from .._compat.fsdp import Unit
 from .._data._staging import local
+from .._steps._futures import caller
+from .._steps._launches import Launches
 from .._steps._position import ONCE
 from .._steps.sync import Sync
 from ._forecast import Forecast
 from ._passes import Passes, is_clear
 
 Tensor = torch.Tensor
+
+_NEIGHBOURS_STOP = 10.0  # seconds in which a signal reaches a site's ranks
+_OUT_OF_LINE = (
+    "an exception has cut a pass short, and the ranks that share this model's shards have not stopped at the same one "
+    "of FSDP2's own collectives, so they can make no call together"
+)
+
+
+def _have_stopped_together(units: Sequence[Unit], job: str) -> bool:
+    """A rank that has gone past this one waits for it there, and never says how many collectives it has started."""
+    deadline, groups = time.monotonic() + _NEIGHBOURS_STOP, {group for unit in units for group in unit.site_groups}
+    while groups and time.monotonic() < deadline:
+        store = _compat.groups.default_store()
+        Launches.of(caller()).make_due()  # for which a neighbour may be waiting
+        for group in list(groups):
+            prefix = f"braid/{job}/stop/{group.group_name}/{_compat.groups.collectives_made(group)}"
+            store.set(f"{prefix}/{dist.get_rank()}", "")
+            if store.check([f"{prefix}/{rank}" for rank in dist.get_process_group_ranks(group)]):
+                groups.remove(group)
+        time.sleep(0.02 if groups else 0)
+    return not groups
 
 
 class _Mark(NamedTuple):
@@ -104,7 +129,10 @@ class Sharded:
         return False  # its Sync has been told that it has a model
 
     def is_cut_short(self) -> bool:
-        return any(unit.is_in_forward or unit.is_in_backward for unit in self._units)
+        cut = [unit for unit in self._units if unit.is_in_forward or unit.is_in_backward]
+        if not _have_stopped_together(cut, self._sync.job.name):  # a step would wait for a neighbour that waits for this rank
+            raise self._sync.give_up(_OUT_OF_LINE)
+        return bool(cut)
 
     def enter_backward(self, unit: Unit) -> None:
         if not unit.holds_back:

@@ -53,7 +53,7 @@ class Model(Protocol):
         """Whether this thread's backward pass may reach it. See Sync.has_model for one that cannot tell."""
 
     def is_cut_short(self) -> bool:
-        """Whether an exception has left it amid a pass."""
+        """Whether an exception has left it amid a pass. It raises if nothing can be waited for."""
 
 
 class Sync:
@@ -387,7 +387,7 @@ class Sync:
         self._in_forward, self._is_ddps, position = None, False, self.position
         if self._counts_steps:
             position.stopped_by = (self._position or position).stopped_by = "settle()"
-        is_cut_short = self._open is not None or any(model.is_cut_short() for model in list(self.models))
+        is_cut_short = any([model.is_cut_short() for model in list(self.models)]) or self._open is not None
         if is_cut_short and self._pipeline.outcomes.are_final:
             with suppress(JobLostError):  # the script may be about to save, and exit
                 self._end_all()

@@ -9,6 +9,7 @@ from __future__ import annotations
 import enum
 import functools
 import hashlib
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -28,6 +29,11 @@ _NONE = -(1 << 62)  # in a claim, for what is left to other sites
 # Every iteration reads them, and a module may hold a data set.
 _MOST_ITEMS, _MOST_LETTERS, _MOST_DEPTH = 256, 1024, 3
 _MACHINERY = "torch.", "braid.", "logging", "threading", "builtins"  # the modules of classes whose objects are no settings
+# What Transformers notes as it loads, saves or generates.
+_BOOKKEEPING = re.compile(
+    r"generation_config|config\.(architectures|model_type|\w*dtype)$"
+    r"|(name_or_path|commit_hash|transformers_version|_use_kernels|_kernels_mode|_weight_conversions)$"
+)
 _SHORT = {bool, float, type(None)}
 
 
@@ -79,7 +85,7 @@ def _is_settings(kind: type) -> bool:
 
 
 def read(models: Iterable[torch.nn.Module]) -> dict[str, list[object]]:
-    """By name, the plain values in the modules' attributes, and in those of the objects that they hold."""
+    """The plain values in the modules' attributes, and in those of the objects that they hold, by names like "Class.name"."""
     found: dict[str, list[object]] = defaultdict(list)
     seen: set[int] = set()
 
@@ -87,14 +93,18 @@ def read(models: Iterable[torch.nn.Module]) -> dict[str, list[object]]:
         for name, value in attributes:
             if not (type(value).__dictoffset__ and _is_settings(type(value))):
                 found[prefix + name].append(_plain(value))
-            elif id(value) not in seen and prefix.count(".") < _MOST_DEPTH and len(vars(value)) <= _MOST_ITEMS:
+            elif id(value) not in seen and prefix.count(".") <= _MOST_DEPTH and len(vars(value)) <= _MOST_ITEMS:
                 seen.add(id(value))
                 visit(f"{prefix}{name}.", [item for item in vars(value).items() if type(item[0]) is str])
 
     for module in (module for model in models for module in model.modules() if not is_wrapper(module)):
-        visit("", own_attributes(module))
-        found["requires_grad"] += [parameter.requires_grad for parameter in own_parameters(module) if parameter is not None]
-    return found
+        visit(kind := f"{type(module).__name__}.", own_attributes(module))
+        found[f"{kind}requires_grad"] += [each.requires_grad for each in own_parameters(module) if each is not None]
+    return {name: values for name, values in found.items() if not _BOOKKEEPING.search(name)}
+
+
+def _of_buffer(name: str) -> str:
+    return f".{name.rpartition('.')[2]}"
 
 
 @functools.cache
@@ -135,7 +145,7 @@ class Undeclared:
         """``afresh`` reads large buffers even if PyTorch has counted no write to them."""
         values = read(self._models)
         for name, number in self._unsaved.digests(afresh=afresh or self.is_on_trial):
-            values[name.rpartition(".")[2]].append(number)
+            values.setdefault(_of_buffer(name), []).append(number)
         known = ((name, each) for name, each in values.items() if any(value is not None for value in each))
         now = {name: repr(each) for name, each in known if not self._unsaved.ignores(name)}
         for name, value in now.items() ^ self._values.items():
@@ -167,7 +177,7 @@ class Undeclared:
         differing = self._differing(maxima)
         self._own, self.is_on_trial = self._own | differing - {_SLOTS}, False
         names = [name for name, _ in self._unsaved.to_compare(afresh=False)] if _SLOTS in differing else []
-        return [name for name in names if _slots_of(name.rpartition(".")[2]) <= differing] or names
+        return [name for name in names if _slots_of(_of_buffer(name)) <= differing] or names
 
     def judge(self, maxima: Sequence[int]) -> str:
         """Why this site must stop, if so."""
@@ -175,8 +185,8 @@ class Undeclared:
         if not lacking:
             return ""
         suspect = lacking | self._own | self._differing(maxima)
-        known = sorted(name for name in self._names | self._values.keys() if _slots_of(name) & lacking)
-        names = [name for name in known if _slots_of(name) <= suspect] or ["an attribute that it lacks"]
+        known = [name for name in self._names | self._values.keys() if _slots_of(name) & lacking]
+        names = sorted({name.partition(".")[2] for name in known if _slots_of(name) <= suspect}) or ["an attribute that it lacks"]
         listed, buffers = ", ".join(map(repr, names)), {name.rpartition(".")[2] for name, _ in self._unsaved.digests()}
         cure = f"give Elastic attributes=braid.torch.Attributes(model, {listed})"
         if buffers.issuperset(names):

@@ -111,10 +111,10 @@ class Unsaved:
             if own is None or (own.shape, own.dtype) != (theirs.shape, theirs.dtype) or digest(own) == digest(theirs):
                 continue
             if unlike := attributes.items() ^ self._attributes.items():
+                key, own_name = min(unlike)[0].partition(".")[2], name.rpartition(".")[2]
                 raise BraidError(
-                    f"the buffer {name} is not the other sites', and may be a cache, since the attribute {min(unlike)[0]!r} is "
-                    f"not theirs either: register it with persistent=True, or call ignore({name.rpartition('.')[2]!r}) if each "
-                    "site may have its own"
+                    f"the buffer {name} is not the other sites', and may be a cache, since the attribute {key!r} is not theirs "
+                    f"either: register it with persistent=True, or call ignore({own_name!r}) if each site may have its own"
                 )
             with torch.inference_mode(own.is_inference()):
                 own.copy_(theirs)

@@ -132,7 +132,7 @@ def a_pass_that_is_cut_short_lets_the_script_save_and_no_more():
 
     for kind, in_backward, settles in [("ddp", True, True), ("hsdp", True, True), ("hsdp", False, True), ("hsdp", True, False)]:
         with lost_world("cut.*short.*set a flag|left its step open|aborted a step", here=False):
-            model = wrapped(kind)
+            model, site = wrapped(kind), braid.torch.site_group()
             first = getattr(model, "module", model)[0]
             model.register_forward_hook(lambda *a: a[2].register_hook(lambda gradient: count(1)) and None)
             hook = first.register_forward_hook((lambda *a: a[2].register_hook(interrupt) and None) if in_backward else interrupt)
@@ -142,6 +142,8 @@ def a_pass_that_is_cut_short_lets_the_script_save_and_no_more():
             hook.remove()
             if settles:
                 settle()
+                dist.barrier(site)
+                assert model.state_dict()
             iteration(1)
             loss(model, 1).backward()
 

@@ -12,6 +12,7 @@ from test_diloco import Learner
 from test_elastic_state import Held
 
 import braid.torch
+from braid.torch.elastic._attributes import read
 
 
 def relaunch_north(sites, script, *names, **arguments):
@@ -137,3 +138,26 @@ def in_each_ranks_order(rank):
 def test_ranks_may_fill_a_dict_in_different_orders(sites):
     relaunch_north(sites, in_each_ranks_order, hosts=(0, 1))
     assert sites.result() == {"a": 97, "b": 98}
+
+
+def beside_another_of_its_name(rank):
+    trainer = Trainer(ddp(module := Scaled())).join(3)
+    for attempt in trainer.elastic.attempts(4):
+        module.scale, module[0].scale = 0.9 * module.scale, trainer.elastic.rank
+        stopping(rank, 2)(attempt)
+        trainer.take(attempt)
+
+
+def test_one_of_another_class_that_is_each_sites_own_hides_nothing(sites):
+    relaunch_north(sites, beside_another_of_its_name)
+    assert failed(sites.ends("north"), "BraidError", "braid.torch.Attributes(model, 'scale')")
+
+
+def test_what_transformers_notes_of_a_checkpoint_is_not_compared(tmp_path):
+    from transformers import LlamaConfig, LlamaForCausalLM
+
+    config = LlamaConfig(vocab_size=8, hidden_size=8, intermediate_size=8, num_hidden_layers=1, num_attention_heads=2)
+    model = LlamaForCausalLM(config)
+    before = read([model])
+    model.save_pretrained(tmp_path)
+    assert before == read([model]) == read([LlamaForCausalLM.from_pretrained(tmp_path).train()])

@@ -100,7 +100,7 @@ type fitter struct {
 
 func (a *Attempt) fitter(now time.Time, group uint32, l *loads) *fitter {
 	j := a.job
-	f := &fitter{column: a.column(now, group), groupLoads: l.of(j, group), table: j.host.access.Table, members: j.sites, starsUp: j.cfg.Reproducible}
+	f := &fitter{column: a.column(now, group), groupLoads: l.of(j, group), table: j.scheduler.Table(now), members: j.sites, starsUp: j.cfg.Reproducible}
 	f.fromStar = f.straggles && f.pace < starPace*f.linkPace
 	return f
 }

@@ -18,6 +18,7 @@ const (
 	firstWindow = 0.3
 	openTime    = 100 * time.Millisecond
 	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
+	// It is never under firstWindow of the whole, or a host that was measured while it stalled could not show that it had recovered.
 	hostsAhead = 3
 	// After calmAfter such steps in which no host lagged, there is no slow start.
 	calmAfter = 4
@@ -111,7 +112,7 @@ func (a *Attempt) assign(now time.Time) {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
-			pace = min(pace, hostsAhead*c.pace)
+			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
 		}
 		onLinks := pace * (2*latency + lookahead).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/schedule"
+	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -150,5 +151,16 @@ func TestOnlyAHostsLatestWordCountsAndNotForEver(t *testing.T) {
 	}
 	if a.column(a.now.Add(capacityLife+time.Second), 0).limited != 0 {
 		t.Error("it believes a host that has long said nothing")
+	}
+}
+
+func TestAMeasureThatIsFarTooLowDoesNotCloseTheWindow(t *testing.T) {
+	a, src := leaderOf(Config{}, 0, 100, 0), make([]byte, 8<<20)
+	o := a.Add(Request{Spec: Spec{Kind: AllReduce, Type: tensor.I32, Size: len(src)}, Dst: make([]byte, len(src)), Src: NewInput(src)})
+	o.Start(a.now)
+	a.Advance(a.now)
+	a.Advance(a.now.Add(time.Second))
+	if whole := 20e6 * lookahead.Seconds(); float64(o.work(0, o.assigned)) < whole/4 {
+		t.Errorf("it has given out %d bytes, where the links take %.0f", o.work(0, o.assigned), whole)
 	}
 }

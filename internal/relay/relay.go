@@ -58,6 +58,7 @@ func New(cfg Config, now time.Time) *Relay {
 	r.member = member{view: v, fw: r.Forwarder, lead: &r.lead, records: &r.records, started: now}
 	r.lead = lead{view: v, fw: r.Forwarder, member: &r.member, records: &r.records}
 	r.health = health{view: v, fw: r.Forwarder, member: &r.member}
+	r.health.examiner.Timed = v.gauge.Timed
 	r.member.widen = r.Widen
 	r.Widen(cfg.Sites)
 	cfg.Desk.KeepWills(nil, r.records.copyWills)
@@ -116,7 +117,14 @@ func (r *Relay) Plan() mesh.HeldPlan { return r.member.plan }
 func (r *Relay) Alone(now time.Time) bool { return r.member.alone(now) }
 
 // Vitals returns what the relay measures of itself.
-func (r *Relay) Vitals() wire.Vitals { return r.health.pulse.Vitals() }
+func (r *Relay) Vitals() wire.Vitals { return r.health.vitals() }
+
+// Load returns how near the relay is to all that it can carry, and the weight that its lead gives it.
+func (r *Relay) Load() mesh.RelayLoad {
+	l := r.gauge.Load()
+	l.ID, l.Spared = r.cfg.ID, r.rows[r.cfg.Site].RelayLoad(r.cfg.ID).Spared
+	return l
+}
 
 // Noticed records what the link from a site has just done to packets.
 func (r *Relay) Noticed(now time.Time, from mesh.Site, defects mesh.Defects) {

@@ -120,6 +120,7 @@ type Set struct {
 	self        *Relay   // nil unless this node is one of them
 	widths      []int    // by far site
 	salt        uint32   // see tieBreak
+	picks       uint32   // changes with each Pick
 	changes     uint64
 	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
@@ -278,12 +279,15 @@ func (s *Set) patience() time.Duration {
 	return patience
 }
 
-// overdue allows for a question that is still on its way through this node's own slow network.
+// overdue allows for a question that is still on its way through this node's own slow network, or the queue of a relay that is full.
 func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
 	if r.asked.IsZero() || now.Sub(r.asked) <= patience {
 		return false
 	}
 	wait, _ := Backlog(r.port)
+	for _, l := range r.status {
+		wait = max(wait, l.Ends)
+	}
 	return now.Sub(r.asked) > patience+2*wait
 }
 

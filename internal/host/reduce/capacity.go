@@ -21,6 +21,8 @@ const (
 	capacityLife = time.Minute
 	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
 	headroom = 0.75
+	// A connection to a full relay backs up by about queuesAhead times that relay's own queue.
+	queuesAhead = 6
 )
 
 // capacity is what a host has last said of its own.
@@ -38,11 +40,17 @@ type telling struct {
 	ops   int // so many have had their members told
 }
 
-// behind reports whether chunks are waiting for this host: at its ports, at its relays, or for its workers.
+// behind reports whether chunks are waiting for this host: for its workers, at its ports, or at its relays.
+// Relays that are full make the last two wait as well. That is for the plan to mend, and only a far longer wait than theirs counts.
 func (h *Host) behind(now time.Time) bool {
-	self := h.sender.Self()
-	return h.access.Backlogged() || h.access.Table.Lag(self).Wait >= access.NotableWait ||
-		(h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait)
+	if h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait {
+		return true
+	}
+	self, notable := h.sender.Self(), access.NotableWait
+	for _, relay := range h.access.Table[self.Site].Loads {
+		notable = max(notable, queuesAhead*relay.Queue)
+	}
+	return h.access.Backlog() >= notable || h.access.Table.Lag(self).Wait >= notable
 }
 
 func (h *Host) hasLag(site mesh.Site) bool {

@@ -70,17 +70,18 @@ func (s *Set) TakeCarried() (bytes int) {
 	return bytes
 }
 
-// Backlogged reports whether chunks wait in two connections, so that no one relay is the cause, or in the only one.
-func (s *Set) Backlogged() bool {
-	var waiting, all int
+// Backlog returns the second longest of its connections', so that no one relay is the cause, or that of the only one.
+func (s *Set) Backlog() time.Duration {
+	var longest, second time.Duration
+	count := 0
 	for _, r := range s.relays {
-		if r.port == nil || r.sick {
-			continue
-		}
-		all++
-		if wait, _ := Backlog(r.port); wait > 0 {
-			waiting++
+		if r.port != nil && !r.sick {
+			wait, _ := Backlog(r.port)
+			longest, second, count = max(longest, wait), max(second, min(longest, wait)), count+1
 		}
 	}
-	return waiting >= min(2, max(all, 1))
+	if count == 1 {
+		return longest
+	}
+	return second
 }

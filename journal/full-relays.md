@@ -88,7 +88,6 @@ Weights gain nothing where relays are alike or nearly so. They are there for a r
 - A card that drops packets without queueing them is not measured, nor is a relay that carries under 460 kB/s. TCP lanes are weighted in hosts' choices, but the kernel paces them.
 - While a site's relays are loaded, none is accused for loss, and at rest only from 3%.
 - An operator's cap on a link is still divided evenly among its lanes, so a weak relay's part of it goes unused.
-- A link whose capacity falls just as its relays first tell of their queue may stay at a quarter for the run: 3 to 6% of wide's links are below half. 0cb178c9 takes that to 1%, and wide from 3.64 to 3.53.
-  It was taken out again because the whole simulator had not been run on it.
+- A link whose capacity falls just as its relays first tell of their queue may stay at a quarter for the run: 1% of wide's links are below half. It was 3 to 6% until a link got a full second to undo that (0cb178c9), which took wide from 3.64 to 3.53.
 - Wide took 3.06 s in its first two steps before trees could detour or were fitted to hosts, 3.14 with detours, and 3.78 with all of 0645b084. We infer, and have not shown, that hosts take their relays' queues for their own limits.
 - None of this has run on real machines.

@@ -26,8 +26,9 @@ type ends struct {
 	queue time.Duration
 	noise time.Duration // what they may add to a packet's delay, beyond the queue that they have told of
 	// News of a relay's queue comes after the packets that met it. So the link as it was in this period and the one before is kept, to go back to.
-	before [2]belief
-	until  time.Duration
+	before    [2]belief
+	until     time.Duration
+	wasQueued bool
 }
 
 // belief is what a queue can change of a link.
@@ -54,6 +55,10 @@ func (l *Link) excuse(s sample) sample {
 	if e.queue > overflowQueue {
 		s.lost = min(s.lost, l.loss.chance*s.sent)
 	}
+	if e.queued() && !e.wasQueued { // they tell of less than the whole of it at first
+		e.until = l.trunk.Clock + 2*slowMemory
+	}
+	e.wasQueued = e.queued()
 	switch now := l.trunk.Clock; {
 	case e.queued() && now <= e.until:
 		l.restore(e.before[1])

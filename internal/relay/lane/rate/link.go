@@ -375,7 +375,7 @@ func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
 	l.fullAt, l.calm, l.tokens, l.unused = l.trunk.Clock, 0, 0, 0
 
 	// Until the lanes have given way, the capacity may still be falling from what a bucket made it seem.
-	if s.gaveWay && !s.held && !l.settled && !l.pulsing() && l.part.queue == 0 {
+	if s.gaveWay && !s.held && !l.settled && !l.pulsing() && l.part.queue == 0 && l.ends.noise < noQueue {
 		l.learnBucket(l.history.now-pastSlots+1, l.history.next, l.reported)
 	}
 	l.settled = l.settled || s.gaveWay

@@ -41,6 +41,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [openings.md](openings.md): each step brings the next one's first trees, so a small one takes three delays
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
+- [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
@@ -141,5 +142,6 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [third-round-check.md](third-round-check.md): each promise as held, broken or not checked
 - [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
+- [check-of-run-once.md](check-of-run-once.md): an independent attempt to break the client that runs a script once
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [last-check.md](last-check.md): the promises once more, with copies and versions

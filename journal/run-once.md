@@ -44,10 +44,11 @@ No wrong run gave an error. The four need an abort at a healthy site: with `min_
 The prototype left three wrong answers as limits. Each is now right, or an error that names the line which settles it.
 
 - **Plain attributes.** To hand them over would tear a cache from its key. To compare them as the state is loaded would stop a script that works them out from the iteration.
-  So they are compared in the first sum after a jump, which the site may only replay. Every sum therefore carries 64 buckets of the attributes that have changed, 2 KB. A bucket in which the members differ is each site's own.
-  Two names in one bucket can hide each other, and with one member left an attribute that is each site's own stops the newcomer.
+  So they are compared in the first sum after a jump, which the site may only replay. Every sum therefore carries all their values, hashed by name into four tables of 64 slots, 8 KB. A slot in which members have ever differed is each site's own.
+  The first version compared only what had changed since each process began, in one table. An independent check broke that four ways: a value restored with a checkpoint was missed, one set between epochs stopped a right site,
+  with two sites any value of a site's own stopped the one that returned, and one such value hid another in its slot. It also found that ranks which fill a dict in different orders divided the snapshot wrongly.
 - **Unsaved buffers.** The search for a cache's key through whole models is gone. Those that no pass has written are handed over, as DDP's constructor does, unless the models' attributes differed at the start, which is an error.
-  Those that DDP broadcasts are compared. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
+  Those that DDP broadcasts are compared after the forward pass: compared with the state, a cache that a returning site had yet to fill stopped every site. Sending them in every sum would be right without an error, but a model's masks and tables may be larger than its gradients' shard.
 - **Bytes** are compared, unless `ignore()` names them.
 
 ## DiLoCo
@@ -62,7 +63,9 @@ It already repeated only its sum. Its check of a site that jumps counted the ste
   It would also decay twice in a script that levels a scheduler by hand, and a site would have to begin at a send and not at a round's start.
 - **Outer rates are carried,** with the buffers of a member that has trained furthest. They are taken at the send, since the step is sealed then.
 - **A loop that is left.** `with diloco:` would have broken every script, and a save inside that block after a `break` would still be wrong. So the question is asked when the model is saved:
-  is the frame that took the last iteration still within its `for` statement? That needs no code at the `break`, and sees through a `zip` that is kept.
+  has the iterator been freed, or is the `for` statement that took the last iteration no longer running? That needs no code at the `break`, and sees through a `zip` that is kept.
+  It reads the asker's bytecode, which is a guess where the rule is to be told or to refuse. The first version refused whenever it could not find the loop, and so stopped right scripts that wrap the iterator in a class or call `next()`.
+  Now it raises only when it knows. [It misses](bugs/left-loop-only-warns.md) a script that only evaluates the model or reads its parameters. Requiring `with diloco:` would mend those after the block, at the price of every existing script, and is still open to choose.
 
 ## Fixed jobs
 
@@ -71,13 +74,14 @@ Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and t
 
 - **The reprieve.** A loop that retried outlasted the timeout and the reprieve, and had to name its iterations. So a named iteration's steps get both, and others time out as before. To give every step both would make a timeout of 5 s take 65.
 - **What only refuses stays:** the guard of weights, the comparison of passes, and the marks that show a `zero_grad()` which FSDP2's held gradients miss.
+- **The check that FSDP2's ranks have stopped together** went with the retries at first. Without it, `settle()` at one shard waited for a neighbour that was waiting for it, so it is back.
 - **An abort still puts lone calls' tensors back,** so that a script which catches the error may save them. Dropping that would save a copy of each, and was not tried.
 
 ## Which test replaces which
 
 | Was | Is |
 | --- | --- |
-| `test_elastic_traces.py` and `test_elastic_bodies.py`: a launch for each form, of which many were expected to fail or to stop | `test_aborts_change_no_bit_of_a_run`: 17 forms in one launch, each bit for bit. The sharded case is `test_a_loop_with_no_block_is_given_each_iteration_once` |
+| `test_elastic_traces.py` and `test_elastic_bodies.py`: a launch for each form, of which many were expected to fail or to stop | `test_aborts_change_no_bit_of_a_run`: 18 forms in one launch, each bit for bit. The sharded case is `test_a_loop_with_no_block_is_given_each_iteration_once` |
 | Their tests of loops that are left, and of iterators that are dropped | Nothing happens at either now. `test_a_site_that_was_left_out_saves_nothing_until_it_has_the_members_state` |
 | The tests of `Keys`, and of modules that take all or none | `test_what_may_be_a_cache_is_taken_only_with_an_equal_key` and the two after it |
 | A count in an unsaved buffer reaches a site that returns | It must be persistent: `test_a_site_that_lacks_what_the_members_have_written_to_one_stops` |
@@ -85,6 +89,6 @@ Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and t
 | | `test_elastic_drawn_faults.py`: kills, cuts and aborts of scripts with side effects, against one process |
 | Drawn loops and models that retried (`failing_loop_ranks.py`, `test_drawn_models.py`, `native_ranks.py`) | The same loops with votes in doubt, against one process or Gloo. A drawn abort must then end every rank, with its weights unchanged |
 | Drawn programs with aborts and signals | The same, on a group whose `Sync` raises `AbortedError` as a script's own does |
-| `test_interrupted_loops.py`, `test_lagging.py`, `test_retry_loops.py`, and the signals of `place_ranks.py`, `setback_ranks.py` and the sharded cases: right, or refused | Always refused: the `signals` and `failures` of `test_positions.py` |
+| `test_interrupted_loops.py`, `test_lagging.py`, `test_retry_loops.py`, and the signals of `place_ranks.py`, `setback_ranks.py` and the sharded cases: right, or refused | Always refused: the `signals` and `failures` of `test_positions.py`. `test_stops.py` has signals at drawn lines |
 | `test_model_state.py`, `test_restart.py`, `test_held_objects.py`, `test_rollbacks.py`, `test_reloads.py`, `test_stray_gradients.py`, `test_refused_retries.py`, `test_stop_flags.py` | Gone with what they tested. Their cases of drift, of interrupted callbacks and of a flag under `Elastic` have moved |
 | The examples' rehearsed aborts, and the audit's on the backend | Gone. The audit's `Sync` job still aborts on purpose |

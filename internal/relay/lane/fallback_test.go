@@ -85,7 +85,7 @@ func TestTheSecondLaneStandsInForOneThatKeepsFallingOnlyIfItDoesNotFallToo(t *te
 						}
 						second.Report(time.Now(), state)
 					}
-					if second.carries() || f.StandingIn() {
+					if second.carries() || (!firewall && f.StandingIn()) {
 						carried++
 					}
 				}

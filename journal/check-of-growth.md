@@ -61,7 +61,7 @@ A reader opened every file 34,666 times with no error, and another program's fil
 | 01e74dec | Stricter |
 | b38da73f, 4afd30b8 | Stricter: the judge excuses a subset of what it did. Five tests now reboot, and demand what they did |
 | 6e823579 | It drops a demand that was new since the release, and that a real relay with a sibling cannot meet |
-| ae3c9d1d | Stricter for readers and kills. **One promise is weaker:** without an exchange, as on NFS, [a file saved over one of the copy's names at the last moment is lost](bugs/nfs-rename-replaces-a-newcomer.md) even where hard links work. Drawn moves with no hard links may now end at the refusal |
+| ae3c9d1d | Stricter for readers and kills. **One promise is weaker:** without an exchange, as on NFS, [a file saved over one of the copy's names at the last moment is lost if the copy then fails](bugs/nfs-rename-replaces-a-newcomer.md), even where hard links work. Drawn moves with no hard links may now end at the refusal |
 | 597742cd | It was undone by a merge. Only scenarios' slow cards have the new window, and the old seeds' are as harsh as before |
 | 3f63ed1d | It counted a lane that only said that it stood in. It must carry again, and does. The cases of many ports went with their subject |
 | Tests that are gone | Renamed, replaced or without a subject, to judge by their names and commits. `TestAMachineCanHoldAStepBack` has no twin in its commit; it tested no promise |

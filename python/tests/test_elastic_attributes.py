@@ -161,3 +161,16 @@ def test_what_transformers_notes_of_a_checkpoint_is_not_compared(tmp_path):
     before = read([model])
     model.save_pretrained(tmp_path)
     assert before == read([model]) == read([LlamaForCausalLM.from_pretrained(tmp_path).train()])
+
+
+def compiled(rank):
+    layers = network()
+    torch.nn.utils.spectral_norm(layers[0])  # which works out an attribute in each pass
+    trainer = Trainer(ddp(layers))
+    trainer.model = torch.compile(trainer.model, backend="eager")
+    return trainer.join(3).train(4, stopping(rank, 2))
+
+
+def test_what_pytorch_sets_in_a_pass_stops_no_return(sites):
+    relaunch_north(sites, compiled)
+    assert sites.result()

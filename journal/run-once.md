@@ -65,7 +65,7 @@ It already repeated only its sum. Its check of a site that jumps counted the ste
 - **A loop that is left.** `with diloco:` would have broken every script, and a save inside that block after a `break` would still be wrong. So the question is asked when the model is saved:
   has the iterator been freed, or is the `for` statement that took the last iteration no longer running? That needs no code at the `break`, and sees through a `zip` that is kept.
   It reads the asker's bytecode, which is a guess where the rule is to be told or to refuse. The first version refused whenever it could not find the loop, and so stopped right scripts that wrap the iterator in a class or call `next()`.
-  Now it raises only when it knows. [It misses](bugs/left-loop-only-warns.md) a script that only evaluates the model or reads its parameters. Requiring `with diloco:` would mend those after the block, at the price of every existing script, and is still open to choose.
+  Now it raises only when it knows. [It misses](bugs/left-loop-only-warns.md) a script that keeps the iterator, and only evaluates the model or reads its parameters. With the iterator freed, those raise too. Requiring `with diloco:` would mend those after the block, at the price of every existing script, and is still open to choose.
 
 ## Fixed jobs
 
@@ -76,6 +76,21 @@ Now every failure in a `"braid"` world loses the job. `braid.join`, `Sync` and t
 - **What only refuses stays:** the guard of weights, the comparison of passes, and the marks that show a `zero_grad()` which FSDP2's held gradients miss.
 - **The check that FSDP2's ranks have stopped together** went with the retries at first. Without it, `settle()` at one shard waited for a neighbour that was waiting for it, so it is back.
 - **An abort still puts lone calls' tensors back,** so that a script which catches the error may save them. Dropping that would save a copy of each, and was not tried.
+
+## Costs
+
+Three sites of one rank, on CPUs, under AdamW, with no fault: the median CPU time of one rank's iteration, in ms. It is one run of each, on a machine with three times more load than cores, so wall times said nothing.
+It was taken before the attributes' table grew from 2 to 8 KB.
+
+| Model | Undoing | Running once |
+| --- | --- | --- |
+| 2 layers of 16, DDP | 13.9 | 14.2 |
+| 100 layers of 32, DDP | 93 | 80 |
+| 100 layers of 32, FSDP2 | 325 | 304 |
+| 8 layers of 512, DDP | 55 | 45 |
+
+Under Adam the snapshot is three times the copy of the weights that it replaces, before a site's ranks divide it. On a GPU that copy is in the caller's stream, and has not been timed.
+The client went from 16,480 lines to about 14,700, and not to the 12,700 that was estimated: the epochs' rules stayed, and the checks of what is not declared are new.
 
 ## Which test replaces which
 

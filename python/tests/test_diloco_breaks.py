@@ -118,16 +118,29 @@ def test_a_loop_may_be_wrapped_and_in_a_generator(sites):
     assert failed(sites.ends(), "BraidError", "call diloco.finish()") and all(sites.has(f"{site} has left") for site in SITES)
 
 
-def reading_parameters(rank):
+def using_it(rank, how):
     learner = Learner(network()).join()
-    for_each("break", learner.diloco.iterations(COUNT), LAST, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
-    return [parameter.tolist() for parameter in learner.model.parameters()]
+    for_each(how, learner.diloco.iterations(COUNT), LAST, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+    with learner.diloco.own_model():
+        copied = copy.deepcopy(learner.model)
+    assert not {*copied.parameters()} & {*learner.optimizer.param_groups[0]["params"]} and learner.diloco.state_dict()
+    refused = []
+    for use in lambda: learner.model(torch.ones(8)), lambda: list(learner.model.parameters()):
+        try:
+            use()
+        except BraidError as error:
+            refused.append("call diloco.finish()" in str(error))
+    learner.diloco.finish()
+    return refused, learner.model(torch.ones(8)).tolist(), len(list(learner.model.parameters()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
-def test_without_it_sites_use_one_model_or_get_an_error(sites):
-    sites.launch(reading_parameters)
-    assert failed(sites.ends(), "BraidError", "finish()") or sites.result()
+KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
+
+
+@pytest.mark.parametrize("how", ["break", pytest.param("kept zip", marks=KEPT)])
+def test_nor_does_one_run_it_or_read_its_parameters(sites, how):
+    sites.launch(using_it, how=how)
+    assert sites.result()[0] == [True, True]
 
 
 def adding(rank, ends, delay):

@@ -2,6 +2,7 @@
 
 No code of Braid's need run at a ``break``. So the question is asked when the model is saved, which raises only if the
 loop is known to have been left: its iterator has been freed, or its `for` statement is no longer running.
+Once it has been freed no loop can go on, so to run the model or to list its parameters raises too.
 """
 
 from __future__ import annotations
@@ -11,8 +12,9 @@ import dis
 import functools
 import inspect
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
+from typing import Any
 
 import torch
 
@@ -22,7 +24,7 @@ from ._passed import Embargo
 
 _LEFT = (
     "DiLoCo's loop was left before its last sync, so this model is not the other sites': call diloco.finish() first, "
-    "or save it inside `with diloco.own_model():` if that is meant"
+    "or use it inside `with diloco.own_model():` if that is meant"
 )
 
 
@@ -36,19 +38,44 @@ def _lines_of_loop(code: CodeType, offset: int) -> range:
     return range(min(lines), max(lines) + 1)
 
 
+class _Parameters:
+    """Stands in for one module's named_parameters(). A copy of the module has a plain one."""
+
+    def __init__(self, module: torch.nn.Module, check: Callable[[], None]) -> None:
+        self._module, self._check = module, check
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        self._check()
+        return type(self._module).named_parameters(self._module, *args, **kwargs)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return functools.partial, (type(self._module).named_parameters, self._module)
+
+
 class OwnModel:
     """From begin() to lift(), refuses to save or copy the model once its loop has been left."""
 
     def __init__(self, model: torch.nn.Module) -> None:
         self._model, self._embargo, self._allowed = model, Embargo(), 0
         self._loops: list[tuple[int, CodeType, range]] = []  # their frames are not kept, or their variables would be
-        self.is_left = False
+        self._is_watching = self._is_left = False
+        self._guards = contextlib.ExitStack()
 
     def begin(self) -> None:
-        self._embargo = Embargo([self._model], self._check)
+        self._embargo, self._is_watching = Embargo([self._model], self._check), True
 
     def lift(self) -> None:
+        self._is_watching = False
         self._embargo.lift()
+        self._guards.close()
+
+    def note_freed(self) -> None:
+        self._is_left = True
+        for module in self._model.modules() if self._is_watching else ():
+            if not isinstance(module, torch.jit.ScriptModule) and "named_parameters" not in vars(module):
+                self._guards.callback(module.register_forward_pre_hook(self._embargo, prepend=True).remove)
+                vars(module)["named_parameters"] = _Parameters(module, self._check)
+                self._guards.callback(vars(module).pop, "named_parameters", None)
 
     def note_askers(self, frame: FrameType | None) -> None:
         """An iterator only passes the iterations on. A generator may do so, as a progress bar does, or be the loop itself."""
@@ -78,5 +105,5 @@ class OwnModel:
             suspended_at = lines[0] if code.co_flags & inspect.CO_GENERATOR else 0
             if running.get((number, code), suspended_at) not in lines:
                 raise BraidError(_LEFT)
-        if self.is_left:
+        if self._is_left:
             raise BraidError(_LEFT)

@@ -122,7 +122,7 @@ class DiLoCo:
         self._rounds.ignore(*names)
 
     def own_model(self) -> AbstractContextManager[None]:
-        """In this block the model may be saved or copied, though the loop has been left and it is this site's own."""
+        """In this block the model may be used, though the loop has been left and it is this site's own."""
         return self._own_model.allowed()
 
     def iterations(self, count: int) -> Iterator[int]:
@@ -166,7 +166,8 @@ class DiLoCo:
             shared["unstepped"] += _JUMPED
         if letters := self._common.freezes.save():
             shared["unstepped"] += _FROZEN + letters
-        return {**common, "model": self._common.own(), "iteration": self._progress.next}
+        with self.own_model():
+            return {**common, "model": self._common.own(), "iteration": self._progress.next}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before iterations(), at every rank of the site. The sites start from the newest checkpoint that any has loaded."""
@@ -198,7 +199,7 @@ class DiLoCo:
         self._rounds.close()
 
     def _for_script(self, run: Iterator[int]) -> Iterator[int]:
-        """Python may close it at any time after a loop is left, or never, so that changes nothing."""
+        """Python may close it at any time after a loop is left, or never, so that writes nothing."""
         try:
             while True:
                 with self.own_model():
@@ -209,7 +210,7 @@ class DiLoCo:
                 self._own_model.note_askers(inspect.currentframe())
                 yield iteration
         except GeneratorExit:
-            self._own_model.is_left = True
+            self._own_model.note_freed()
             if not self._progress.has_stopped:
                 self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
             raise

@@ -3,14 +3,18 @@ package lossless
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
@@ -82,16 +86,27 @@ func samples(t testing.TB) map[string]sample {
 	return all
 }
 
+// guarded returns n bytes at an offset, and a function that reports whether those around them are untouched.
+func guarded(n, offset int) (b []byte, intact func() bool) {
+	all := bytes.Repeat([]byte{0xa5}, offset+n+groupSize)
+	return all[offset:][:n], func() bool {
+		return bytes.Count(all[:offset], []byte{0xa5})+bytes.Count(all[offset+n:], []byte{0xa5}) == offset+groupSize
+	}
+}
+
 // roundTrip returns the length of src's code, or its own if it does not shrink.
 func roundTrip(t testing.TB, src []byte, f16 bool) int {
 	var c Coder
-	code := make([]byte, len(src)+Overhead)
-	n, ok := c.Encode(code, src, f16, len(src))
+	code, inRoom := guarded(len(src), len(src)%61)
+	n, ok := c.Encode(code, src, f16)
+	if !inRoom() {
+		t.Fatalf("the code of %d bytes has left its room", len(src))
+	}
 	if !ok {
 		return len(src)
 	}
-	back := bytes.Repeat([]byte{0xa5}, len(src))
-	if err := new(Coder).Decode(back, code[:n]); err != nil || !bytes.Equal(back, src) {
+	back, intact := guarded(len(src), n%64)
+	if err := new(Coder).Decode(back, code[:n]); err != nil || !intact() || !bytes.Equal(back, src) {
 		t.Fatalf("%d bytes did not come back: %v", len(src), err)
 	}
 	return n
@@ -128,19 +143,37 @@ func TestMisleadingSamplesStayWithinTheBuffer(t *testing.T) {
 func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	for range 500 {
-		src, values := make([]byte, groupSize*r.IntN(sectionLen/groupLen+1)), 1+r.IntN(256)
+		src, _ := guarded(groupSize*r.IntN(sectionLen/groupLen+1), r.IntN(64))
+		values := 1 + r.IntN(256)
 		for i := range src {
 			src[i] = byte(r.IntN(values))
 		}
 		n := len(src) / 4
 		var fast, slow [4]plane
-		split(&fast, 0, src)
-		splitPortable(&slow, 0, src)
-		back, slowBack := make([]byte, len(src)), make([]byte, len(src))
-		merge(back, &slow, 0)
-		mergePortable(slowBack, &slow, 0)
-		if fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
+		var apart planes
+		var intact [5]func() bool
+		for i := range apart {
+			apart[i], intact[i] = guarded(n, r.IntN(64))
+		}
+		split(apart, src)
+		splitPortable(planes{slow[0][:], slow[1][:], slow[2][:], slow[3][:]}, src)
+		for i := range apart {
+			copy(fast[i][:], apart[i])
+		}
+		back, slowBack := []byte(nil), make([]byte, len(src))
+		back, intact[4] = guarded(len(src), r.IntN(64))
+		merge(back, apart, src)
+		mergePortable(slowBack, apart, nil)
+		strayed := slices.ContainsFunc(intact[:], func(intact func() bool) bool { return !intact() })
+		if strayed || fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
 			t.Fatal("the planes differ")
+		}
+		var counted, slowly census
+		part := apart[r.IntN(4)][r.IntN(n+1):]
+		survey(&counted, part, stride(len(part), sampleLen))
+		surveyPortable(&slowly, part, stride(len(part), sampleLen))
+		if counted != slowly {
+			t.Fatalf("the samples of %d bytes differ", len(part))
 		}
 		s := sieve{width: 1 + r.IntN(maxWidth)}
 		for code := 1; code < 1<<s.width; code++ {
@@ -159,16 +192,99 @@ func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 	}
 }
 
+// eachShape calls do with inputs that are the same on every machine. Each byte of their words is
+// random, constant or skewed, some of their groups are zero, and their lengths are drawn.
+func eachShape(rounds int, do func(r *rand.Rand, src []byte, f16 bool)) {
+	for round := range rounds {
+		r := rand.New(rand.NewPCG(uint64(round), 7))
+		src, zeros := make([]byte, r.IntN(1+chunkSize>>r.IntN(8))), r.IntN(3)/2*r.IntN(100)
+		spreads := [4]int{}
+		for i := range spreads {
+			spreads[i] = []int{256, 256, 1, 1 + r.IntN(24)}[r.IntN(4)]
+		}
+		for group := range slices.Chunk(src, groupSize) {
+			if r.IntN(100) < zeros {
+				continue
+			}
+			for i := range group {
+				group[i] = byte(r.IntN(spreads[i%4]))
+				if spreads[i%4] < 256 {
+					group[i] = min(group[i], byte(r.IntN(spreads[i%4])))
+				}
+			}
+		}
+		do(r, src, round%5 == 0)
+	}
+}
+
+// fenced returns a function that copies bytes to just before, or just after, a page that cannot be read or written.
+func fenced(t testing.TB) func(b []byte, atEnd bool) []byte {
+	const fence, room = 64 << 10, 64 << 10
+	all, err := unix.Mmap(-1, 0, fence+room+fence, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(all) })
+	open := all[fence:][:room]
+	if err := unix.Mprotect(open, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		t.Fatal(err)
+	}
+	return func(b []byte, atEnd bool) []byte {
+		at := 0
+		if atEnd {
+			at = room - len(b)
+		}
+		return open[at:][:copy(open[at:], b)]
+	}
+}
+
+// Every machine and every set of kernels must write the same codes, and make the same of damaged ones, without straying from a buffer.
+func TestCodesAreTheSameEverywhere(t *testing.T) {
+	var c Coder
+	all, words, codes := sha256.New(), fenced(t), fenced(t)
+	eachShape(400, func(r *rand.Rand, src []byte, f16 bool) {
+		atEnd := r.IntN(4) > 0
+		room := codes(src, atEnd)
+		n, ok := c.Encode(room, words(src, atEnd), f16)
+		if !ok {
+			return
+		}
+		code := bytes.Clone(room[:n])
+		all.Write(code)
+		if _, ok := c.Encode(codes(code, atEnd), src, f16); !ok {
+			t.Fatalf("a code of %d bytes does not fit as many", n)
+		}
+		if _, ok := c.Encode(codes(code[:r.IntN(max(n, 1))], atEnd), src, f16); ok && n > 0 {
+			t.Fatalf("a code of %d bytes fits fewer", n)
+		}
+		dst := words(make([]byte, len(src)), atEnd)
+		if err := c.Decode(dst, codes(code, atEnd)); err != nil || !bytes.Equal(dst, src) {
+			t.Fatalf("%d bytes did not come back: %v", len(src), err)
+		}
+		for range min(n, 12) {
+			damaged := codes(code[:n-r.IntN(4)/3*r.IntN(n)], atEnd)
+			damaged[r.IntN(1+(len(damaged)-1)>>r.IntN(12))] ^= 1 << r.IntN(8)
+			if c.Decode(dst, damaged) == nil {
+				all.Write(dst)
+			}
+		}
+	})
+	if got, want := fmt.Sprintf("%x", all.Sum(nil)[:8]), "3eac338717f76591"; got != want {
+		t.Errorf("the codes hash to %s, not %s; if you have changed the format or the planner, put the new hash here", got, want)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	const size = 1030
 	for _, s := range samples(f) {
-		code := make([]byte, size+Overhead)
-		n, _ := new(Coder).Encode(code, s.data[:size], s.f16, size)
+		code := make([]byte, size)
+		n, _ := new(Coder).Encode(code, s.data[:size], s.f16)
 		f.Add(code[:n], uint16(size))
 	}
+	words, codes := fenced(f), fenced(f)
 	f.Fuzz(func(t *testing.T, code []byte, size uint16) {
-		dst := make([]byte, size)
-		if new(Coder).Decode(dst, code) == nil {
+		dst := words(make([]byte, size), true)
+		if new(Coder).Decode(dst, codes(code[:min(len(code), chunkSize)], true)) == nil {
 			roundTrip(t, dst, size%2 == 0)
 		}
 		roundTrip(t, code, size%2 == 0)
@@ -178,10 +294,10 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkCode(b *testing.B) {
 	all := samples(b)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize+Overhead)
+		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize)
 		chunks, codes, coded := slices.Collect(slices.Chunk(s.data, chunkSize)), [][]byte(nil), 0
 		for _, chunk := range chunks {
-			n, _ := c.Encode(buffer, chunk, s.f16, len(chunk))
+			n, _ := c.Encode(buffer[:len(chunk)], chunk, s.f16)
 			codes = append(codes, bytes.Clone(buffer[:n]))
 			coded += cmp.Or(n, len(chunk))
 		}
@@ -196,7 +312,7 @@ func BenchmarkCode(b *testing.B) {
 				b.ReportMetric(float64(coded)/float64(len(s.data)), "ratio")
 			})
 		}
-		measure("encode", func(i int) { c.Encode(buffer, chunks[i], s.f16, len(chunks[i])) })
+		measure("encode", func(i int) { c.Encode(buffer[:len(chunks[i])], chunks[i], s.f16) })
 		measure("decode", func(i int) { _ = c.Decode(buffer[:len(chunks[i])], codes[i]) })
 	}
 }

@@ -89,6 +89,7 @@ It was taken before the attributes' table grew from 2 to 8 KB.
 | 100 layers of 32, FSDP2 | 325 | 304 |
 | 8 layers of 512, DDP | 55 | 45 |
 
+On the final code, with the smallest model, three runs of each in turn: 9.3, 8.6 and 11.7 ms of CPU undoing, and 9.5, 9.7 and 10.9 running once. Wall times were 57.9, 56.6 and 57.9 ms, and 58.1, 58.4 and 60.6.
 Under Adam the snapshot is three times the copy of the weights that it replaces, before a site's ranks divide it. On a GPU that copy is in the caller's stream, and has not been timed.
 The client went from 16,480 lines to about 14,700, and not to the 12,700 that was estimated: the epochs' rules stayed, and the checks of what is not declared are new.
 

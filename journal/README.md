@@ -117,6 +117,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [machines.md](machines.md): names, source addresses and the system's limits
 
 **The code**
+- [splitting-the-collective.md](splitting-the-collective.md): the reduction, catching up and the job as three packages
 - [smaller.md](smaller.md): what was taken out because it showed no gain, and what had to stay
 
 **The lab and the judges**
@@ -144,4 +145,5 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
 - [check-of-run-once.md](check-of-run-once.md): an independent attempt to break the client that runs a script once
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
+- [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions

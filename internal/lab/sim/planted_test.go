@@ -17,6 +17,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the system again")
 	}
+	t.Parallel()
 	overlay, err := plant.Overlay(t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -23,6 +23,8 @@ var (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a run's live memory is tiny, and its garbage is not
+	// But a few worlds hold gigabytes, and other suites run beside this one.
+	debug.SetMemoryLimit(20 << 30)
 	os.Exit(m.Run())
 }
 

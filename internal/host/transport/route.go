@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
@@ -22,6 +24,15 @@ type outbox struct {
 	queues  [backgroundRank + 1][Modes]queue
 	yield   yield
 	control [controlKinds]controlWindow
+	served  uint64 // the transport's count of chunks, at this one's last
+}
+
+// inTurn returns the outboxes, first the one that has gone longest without sending a chunk.
+// Those whose paths begin with the same link share its credit, and the first served takes what there is.
+func (t *Transport) inTurn() []*outbox {
+	t.order = append(t.order, t.outboxes[len(t.order):]...)
+	slices.SortStableFunc(t.order, func(a, b *outbox) int { return cmp.Compare(a.served, b.served) })
+	return t.order
 }
 
 func (m *Message) dead() bool { return m.done || (!m.Lasting && m.epoch != m.peer.Epoch()) }
@@ -81,6 +92,8 @@ func (t *Transport) serveQueue(now time.Time, o *outbox, q *queue) (moved bool) 
 	}
 	q.take(m)
 	if m.Class != wire.Control {
+		t.chunks++
+		o.served = t.chunks
 		for class := range o.queues {
 			for mode := range o.queues[class] {
 				other := &o.queues[class][mode]

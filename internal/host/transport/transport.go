@@ -196,8 +196,9 @@ type Transport struct {
 	backoffs    []*backoff
 	backoffOf   map[topic]*backoff
 	states      []state
-	counter     uint64 // numbers flights, and orders messages
-	turn        int    // the outbox that is served first
+	counter     uint64    // numbers flights, and orders messages
+	order       []*outbox // see inTurn
+	chunks      uint64    // that have been sent
 	stats       Stats
 
 	dirty      bool // something may now be sendable
@@ -430,9 +431,8 @@ func (t *Transport) Flush(now time.Time) {
 	}
 	for t.dirty {
 		t.dirty = false
-		t.turn++
-		for i := range t.outboxes {
-			if t.serve(now, t.outboxes[(t.turn+i)%len(t.outboxes)]) {
+		for _, o := range t.inTurn() {
+			if t.serve(now, o) {
 				t.dirty = true
 			}
 		}

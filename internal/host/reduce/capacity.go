@@ -42,15 +42,16 @@ type telling struct {
 
 // behind reports whether chunks are waiting for this host: for its workers, at its ports, or at its relays.
 // Relays that are full make the last two wait as well. That is for the plan to mend, and only a far longer wait than theirs counts.
-func (h *Host) behind(now time.Time) bool {
+func (h *Host) behind(now time.Time) (behind, byRelays bool) {
 	if h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait {
-		return true
+		return true, false
 	}
 	self, notable := h.sender.Self(), access.NotableWait
 	for _, relay := range h.access.Table[self.Site].Loads {
 		notable = max(notable, queuesAhead*relay.Queue)
 	}
-	return h.access.Backlog() >= notable || h.access.Table.Lag(self).Wait >= notable
+	wait := max(h.access.Backlog(), h.access.Table.Lag(self).Wait)
+	return wait >= notable, wait > 0 && wait < notable
 }
 
 func (h *Host) hasLag(site mesh.Site) bool {
@@ -65,7 +66,11 @@ func (a *Attempt) followCapacity(now time.Time) {
 		return
 	}
 	if now.Sub(m.sampled) >= meterEvery {
-		m.sample(now, j.host.access.TakeCarried(), j.host.behind(now))
+		behind, byRelays := j.host.behind(now)
+		if byRelays { // which shows in the table only after the wait does
+			m.doubt()
+		}
+		m.sample(now, j.host.access.TakeCarried(), behind)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}

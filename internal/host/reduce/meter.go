@@ -102,6 +102,13 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 }
 
+// doubt forgets a measure that has not settled.
+func (m *meter) doubt() {
+	if m.age < settleTime {
+		m.capacity, m.measured, m.age = 0, 0, 0
+	}
+}
+
 func (m *meter) measure(now time.Time, elapsed time.Duration) {
 	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
 	switch {

@@ -57,7 +57,7 @@ So it is now made only in a job's first large step, and for four after any host 
 
 **Full relays look like full hosts,** since they back up every host's connections. With relays weighed by capacity, two steps of `full-relays-wide` take 3.10 s if hosts never measure, and 3.78 if they do.
 A wait now counts only beyond six times the longest queue of the site's relays, which gives 3.54; thirty times gave 3.79. The rest is measures from the first 0.3 s, before those queues show in the table.
-Forgetting a measure that has not settled, once they do, gave 3.36, and is the next step. These are single runs. `uneven-machines`, where both are full, went from 3.10 to 2.82 with the hosts' measures (six steps).
+Forgetting a measure that has not settled, once they do, gives 3.36. These are single runs. `uneven-machines`, where both are full, went from 3.10 to 2.82 with the hosts' measures (six steps).
 
 ## What failed
 

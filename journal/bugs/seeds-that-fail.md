@@ -17,7 +17,7 @@
 
 ## A redraw, and 13,700 new seeds
 
-On 95cfc8e6 with protocol 4, a host's hello was made two bytes shorter, by leaving out its range of protocols. That changes nothing but timing. The whole suite then failed in three tests, so those bytes are still sent.
+On 95cfc8e6 with protocol 4, a host's hello was made two bytes shorter, by leaving out its range of protocols. That changes nothing but timing. The whole suite then failed in three tests.
 
 | Test | It showed | Cause |
 | --- | --- | --- |

@@ -119,7 +119,7 @@ func (d *Directory) writeHello(now time.Time, p *Peer, echo uint64, ask bool, di
 	}
 	b, draft := wire.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
-	b = wire.AppendU64s(append(b, wire.Protocol, wire.Protocol), dismissed)
+	b = wire.AppendU64s(b, dismissed)
 	b = wire.AppendNumbers(b, uint64(d.lifetime(now).most.Milliseconds()), uint64(d.awake.Milliseconds()))
 	born := d.birth()
 	return draft.End(wire.AppendNumbers(wire.AppendU64s(b, born.lead, uint64(born.number)<<32|uint64(born.clock)), uint64(born.waited.Milliseconds())))
@@ -138,7 +138,6 @@ func (d *Directory) TakeHello(now time.Time, p *Peer, pkt wire.Packet) (valid, s
 	r := wire.NewReader(pkt.Payload)
 	outside := r.Enter()
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
-	r.U16() // its protocols, which the message itself has shown
 	span := func() time.Duration {
 		return time.Duration(r.Number(math.MaxInt64/4/uint64(time.Millisecond))) * time.Millisecond
 	}

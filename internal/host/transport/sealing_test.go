@@ -112,7 +112,6 @@ func TestARelayCannotSpeakForAHost(t *testing.T) {
 	type dismissal struct {
 		Challenge, Echo [8]byte
 		Ask             bool
-		Protocols       [2]byte
 		Dismissed       [8]byte
 		Most, Least     uint64
 		Serial          [16]byte

@@ -51,7 +51,7 @@ const MaxSlots = 64
 // Feedback is what one lane has learnt since its relay's last report.
 type Feedback struct {
 	// Bypassed says that TCP's pings get past a queue in which the lane's packets wait.
-	Bypassed bool `wire:"-"`
+	Bypassed bool
 
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come

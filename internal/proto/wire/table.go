@@ -179,48 +179,15 @@ type Report struct {
 	Load     mesh.RelayLoad // with no ID or weight
 }
 
-// reportBlock is the part of a report that follows its row.
-type reportBlock struct {
-	Report
-	Bypassed lastSites // the lanes that are, which is rare
-}
-
-// lastSites is a message's last field, and takes no room if it is empty.
-type lastSites struct{ mesh.SiteSet }
-
-func (s *lastSites) Append(b []byte) []byte {
-	if s.SiteSet == 0 {
-		return b
-	}
-	return AppendNumbers(b, uint64(s.SiteSet))
-}
-
-func (s *lastSites) Read(r *Reader) {
-	if r.Len() > 0 {
-		s.SiteSet = mesh.SiteSet(r.Number(uint64(^mesh.SiteSet(0))))
-	}
-}
-
 // AppendReport appends r.
-func AppendReport(b []byte, r Report) []byte {
-	block := reportBlock{Report: r}
-	for to, lane := range r.Lanes {
-		if lane.Bypassed {
-			block.Bypassed.SiteSet = block.Bypassed.With(mesh.Site(to))
-		}
-	}
-	return appendSealed(AppendRow(b, r.Row), block)
-}
+func AppendReport(b []byte, r Report) []byte { return appendSealed(AppendRow(b, r.Row), r) }
 
 // DecodeReport decodes a report, padded to at least the given number of sites.
 func DecodeReport(body []byte, sites int) (Report, error) {
 	r := NewReader(body)
 	row := readRow(&r)
-	report, _ := readSealed[reportBlock](&r)
+	report, _ := readSealed[Report](&r)
 	r.Require(len(report.Lanes) <= mesh.MaxSites)
-	for to := range report.Lanes {
-		report.Lanes[to].Bypassed = report.Bypassed.Has(mesh.Site(to))
-	}
 	row = row.Padded(max(sites, len(report.Lanes)))
 	return Report{row, mesh.Pad(report.Lanes, row.Width()), report.EndedAgo, report.Load}, r.Err()
 }

@@ -34,7 +34,7 @@ SIDE_BY_SIDE = --no-print-directory --keep-going --jobs=$(SUITES) $(SET_UP:%=--o
 # These packages' tests run in virtual time, so they can give way to those that watch a real clock.
 SIM = ./internal/lab/sim
 MODELS = ./internal/host/.../model
-TIMELESS = . $(SIM) $(MODELS) ./internal/host/commit ./internal/host/commit/fixed ./internal/host/commit/elastic ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
+TIMELESS = . ./internal/lab/stage $(SIM) $(MODELS) ./internal/host/commit ./internal/host/commit/fixed ./internal/host/commit/elastic ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
 TIMED = $(filter-out $(shell go list $(TIMELESS)),$(shell go list ./...))
 
 .PHONY: help build dist image deploy-check demo example test unit unit-timeless unit-timed race race-timeless race-timed race-sim sim models corpus e2e e2e-chaos e2e-lab chaos audit soak racks python programs loops lint lint-go lint-python portable fuzz bench bench-torch bench-small bench-queued bench-site bench-gpu loss-curves diloco-curves peers chart venv venv-oldest pins test-deps bench-deps

@@ -1,4 +1,4 @@
-package braid
+package braid_test
 
 import (
 	"errors"
@@ -14,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid"
 	"github.com/braid-net/braid/internal/lab/filetree"
+	"github.com/braid-net/braid/internal/lab/stage"
 )
 
 var (
@@ -26,14 +28,14 @@ var (
 func TestDrawnCopiesAreExactOrChangeNothing(t *testing.T) {
 	for seed := *firstCopySeed; seed < *firstCopySeed+*copySeeds; seed++ {
 		t.Run(fmt.Sprint("copy-first=", seed), func(t *testing.T) {
-			perform(t, 2, 1, func(s *stage) { drawCopy(s, rand.New(rand.NewPCG(seed, 2))).run() })
+			stage.Perform(t, 2, 1, func(s *stage.Stage) { drawCopy(s, rand.New(rand.NewPCG(seed, 2))).run() })
 		})
 	}
 }
 
 // Folders are renamed and replaced, and links repointed, from the offered path down, before any of the receiver's operations on its disk.
 func TestDrawnCopiesLoseNothingWhenFoldersMove(t *testing.T) {
-	defer func() { diskFault = nil }()
+	defer func() { *braid.DiskFault = nil }()
 	for seed := *firstCopySeed; seed < *firstCopySeed+*copySeeds; seed++ {
 		t.Run(fmt.Sprint("copy-first=", seed), func(t *testing.T) {
 			r, span, moments := rand.New(rand.NewPCG(seed, 4)), copyAmidMoves(t, seed, nil), map[int]bool{}
@@ -50,7 +52,7 @@ func copyAmidMoves(t *testing.T, seed uint64, moments map[int]bool) (operations 
 	source, world := t.TempDir(), t.TempDir()
 	mover, sent, err := filetree.NewMover(rand.New(rand.NewPCG(seed, 3)), world)
 	var mu sync.Mutex
-	diskFault = func() error {
+	*braid.DiskFault = func() error {
 		mu.Lock()
 		defer mu.Unlock()
 		operations++
@@ -59,10 +61,10 @@ func copyAmidMoves(t *testing.T, seed uint64, moments map[int]bool) (operations 
 		}
 		return nil
 	}
-	perform(t, 2, 1, func(s *stage) {
-		s.succeeds(errors.Join(err, sent.Write(source)))
-		s.offering(1, world+"/"+filetree.Offered)
-		outcome := s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "run", targets("in/"+filetree.Destination, "b"), CopyOptions{})
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		s.Succeeds(errors.Join(err, sent.Write(source)))
+		offering(s, 1, world+"/"+filetree.Offered)
+		outcome := bootForObjects(s, 0).Copy(s.Context(), os.DirFS(source), "run", targets("in/"+filetree.Destination, "b"), braid.CopyOptions{})
 		time.Sleep(time.Second)
 		mu.Lock()
 		defer mu.Unlock()
@@ -75,20 +77,20 @@ func copyAmidMoves(t *testing.T, seed uint64, moments map[int]bool) (operations 
 
 // drawnCopy is a copy of run, from site a to site b.
 type drawnCopy struct {
-	*stage
+	*stage.Stage
 	rand             *rand.Rand
 	source, target   string
 	sent, old        filetree.Tree
-	sender, receiver *actor
+	sender, receiver *stage.Actor
 
 	refused bool // the target has something in the way
 	mayFail bool
 	unheard bool // the sender may not learn that the copy was made
 }
 
-func drawCopy(s *stage, r *rand.Rand) *drawnCopy {
+func drawCopy(s *stage.Stage, r *rand.Rand) *drawnCopy {
 	isFolder := r.IntN(6) > 0
-	d := &drawnCopy{stage: s, rand: r, source: s.TempDir(), target: s.TempDir(), sent: filetree.Draw(r, "run", isFolder), old: filetree.Draw(r, "other", true)}
+	d := &drawnCopy{Stage: s, rand: r, source: s.TempDir(), target: s.TempDir(), sent: filetree.Draw(r, "run", isFolder), old: filetree.Draw(r, "other", true)}
 	if r.IntN(4) > 0 {
 		maps.Copy(d.old, filetree.Draw(r, "run", isFolder))
 	}
@@ -99,9 +101,9 @@ func drawCopy(s *stage, r *rand.Rand) *drawnCopy {
 			d.refused = true
 		}
 	}
-	s.succeeds(d.sent.Write(d.source))
-	s.succeeds(d.old.Write(d.target))
-	d.sender, d.receiver = s.bootForObjects(0), s.offering(1, d.target)
+	s.Succeeds(d.sent.Write(d.source))
+	s.Succeeds(d.old.Write(d.target))
+	d.sender, d.receiver = bootForObjects(s, 0), offering(s, 1, d.target)
 	return d
 }
 
@@ -121,15 +123,15 @@ func (d *drawnCopy) strike() {
 	d.mayFail = fault > 1
 	switch fault {
 	case 0:
-		d.receiver.kill()
-		time.AfterFunc(time.Second, func() { d.offering(1, d.target) })
+		d.receiver.Kill()
+		time.AfterFunc(time.Second, func() { offering(d.Stage, 1, d.target) })
 	case 1:
-		d.split(0)
-		time.AfterFunc(20*time.Second, func() { d.split() })
+		d.Split(0)
+		time.AfterFunc(20*time.Second, func() { d.Split() })
 	case 2:
 		d.unheard = true
-		d.sender.kill()
-		d.sender = d.bootForObjects(0)
+		d.sender.Kill()
+		d.sender = bootForObjects(d.Stage, 0)
 	case 3:
 		scramble(d.anyFile(d.source))
 	case 4:
@@ -147,7 +149,7 @@ func (d *drawnCopy) strike() {
 
 func (d *drawnCopy) read(folder string) filetree.Tree {
 	tree, err := filetree.Read(folder)
-	d.succeeds(err)
+	d.Succeeds(err)
 	return tree
 }
 
@@ -160,8 +162,8 @@ func (d *drawnCopy) run() {
 		d.strike()
 		struck.Store(true)
 	})
-	outcome := sender.Copy(d.Context(), slow, "run", targets("in", "b"), CopyOptions{})
-	d.until("the fault", struck.Load)
+	outcome := sender.Copy(d.Context(), slow, "run", targets("in", "b"), braid.CopyOptions{})
+	d.Until("the fault", struck.Load)
 	time.Sleep(2 * time.Second)
 	got, changed := d.read(d.target), d.read(d.source)
 	isNew := maps.Equal(got, d.old.With(d.sent)) || maps.Equal(got, d.old.With(changed))
@@ -174,7 +176,7 @@ func (d *drawnCopy) run() {
 	case outcome != nil && !maps.Equal(got, d.old) && !(isNew && d.unheard):
 		d.Fatalf("it failed, and %q", got.Differences(d.old))
 	case !d.refused:
-		d.succeeds(d.sender.Copy(d.Context(), os.DirFS(d.source), "run", targets("in", "b"), CopyOptions{}))
+		d.Succeeds(d.sender.Copy(d.Context(), os.DirFS(d.source), "run", targets("in", "b"), braid.CopyOptions{}))
 		if wrong := d.read(d.target).Differences(d.old.With(changed)); wrong != nil {
 			d.Fatalf("after the next try, %q", wrong)
 		}

@@ -1,4 +1,4 @@
-package braid
+package braid_test
 
 import (
 	"fmt"
@@ -8,58 +8,60 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid"
 	"github.com/braid-net/braid/internal/host/onset"
+	"github.com/braid-net/braid/internal/lab/stage"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-func (s *stage) startCopy(a *actor, text, name, to string) chan error {
-	outcome, source := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": text}))
+func startCopy(s *stage.Stage, a *stage.Actor, text, name, to string) chan error {
+	outcome, source := make(chan error, 1), os.DirFS(folderOf(s, files{"run/f": text}))
 	go func() {
-		outcome <- a.Copy(s.Context(), source, name, targets(to, "c"), CopyOptions{Patience: time.Hour})
+		outcome <- a.Copy(s.Context(), source, name, targets(to, "c"), braid.CopyOptions{Patience: time.Hour})
 	}()
 	return outcome
 }
 
 func TestACopyThatIsStartedInAnOutageDoesNotReplaceALaterOne(t *testing.T) {
 	for _, laterTo := range []string{"in/run/f", "inner/f"} {
-		perform(t, 3, 1, func(s *stage) {
-			a, b, in := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"run/f": "old"})
-			_, err := s.bootForObjects(2).Offer(Folder{Name: "inner", Path: in + "/run"}, Folder{Name: "in", Path: in})
-			s.succeeds(err)
-			s.split(0)
-			earlier := s.startCopy(a, "earlier", "run", "in")
+		stage.Perform(t, 3, 1, func(s *stage.Stage) {
+			a, b, in := bootForObjects(s, 0), bootForObjects(s, 1), folderOf(s, files{"run/f": "old"})
+			_, err := bootForObjects(s, 2).Offer(braid.Folder{Name: "inner", Path: in + "/run"}, braid.Folder{Name: "in", Path: in})
+			s.Succeeds(err)
+			s.Split(0)
+			earlier := startCopy(s, a, "earlier", "run", "in")
 			time.Sleep(5 * time.Second)
-			s.succeeds(<-s.startCopy(b, "later", "run/f", laterTo))
-			s.split()
-			s.failsWith(<-earlier, "later")
+			s.Succeeds(<-startCopy(s, b, "later", "run/f", laterTo))
+			s.Split()
+			s.FailsWith(<-earlier, "later")
 			time.Sleep(time.Second)
-			s.holds(in, files{"run/f": "later"})
+			holds(s, in, files{"run/f": "later"})
 		})
 	}
 }
 
 func TestACommandThatWaitedForItsAgentDoesNotReplaceALaterCopy(t *testing.T) {
-	perform(t, 3, 1, func(s *stage) {
+	stage.Perform(t, 3, 1, func(s *stage.Stage) {
 		in, command := s.TempDir(), onset.WithCommand(s.Context(), time.Now())
-		s.offering(2, in)
+		offering(s, 2, in)
 		time.Sleep(time.Second)
-		s.succeeds(<-s.startCopy(s.bootForObjects(1), "later", "run", "in"))
-		s.failsWith(s.bootForObjects(0).Copy(command, os.DirFS(s.folderOf(files{"run/f": "earlier"})), "run", targets("in", "c"), CopyOptions{}), "later")
+		s.Succeeds(<-startCopy(s, bootForObjects(s, 1), "later", "run", "in"))
+		s.FailsWith(bootForObjects(s, 0).Copy(command, os.DirFS(folderOf(s, files{"run/f": "earlier"})), "run", targets("in", "c"), braid.CopyOptions{}), "later")
 	})
 }
 
 func TestARestartOnlyDelaysACopyThoughAProgramWritesItsName(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		sent, in := files{"f": string(noise(1, 4e6))}, s.folderOf(files{"f": "old"})
-		receiver := s.offering(1, in)
-		s.succeeds(s.bootForObjects(0).Copy(s.Context(), midway(s.folderOf(sent), in, func() {
-			time.AfterFunc(0, receiver.kill)
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		sent, in := files{"f": string(noise(1, 4e6))}, folderOf(s, files{"f": "old"})
+		receiver := offering(s, 1, in)
+		s.Succeeds(bootForObjects(s, 0).Copy(s.Context(), midway(folderOf(s, sent), in, func() {
+			time.AfterFunc(0, receiver.Kill)
 			time.AfterFunc(time.Second, func() {
-				s.succeeds(os.WriteFile(in+"/f", []byte("local"), 0o600))
-				s.offering(1, in)
+				s.Succeeds(os.WriteFile(in+"/f", []byte("local"), 0o600))
+				offering(s, 1, in)
 			})
-		}), "f", targets("in", "b"), CopyOptions{}))
-		s.holds(in, sent)
+		}), "f", targets("in", "b"), braid.CopyOptions{}))
+		holds(s, in, sent)
 	})
 }
 
@@ -68,37 +70,37 @@ func TestARestartOnlyDelaysACopyThoughAProgramWritesItsName(t *testing.T) {
 func TestDrawnCopiesKeepTheOrderOfTheirStarts(t *testing.T) {
 	for seed := *firstCopySeed; seed < *firstCopySeed+*copySeeds; seed++ {
 		t.Run(fmt.Sprint("copy-first=", seed), func(t *testing.T) {
-			perform(t, 3, 1, func(s *stage) { drawRivals(s, rand.New(rand.NewPCG(seed, 5))) })
+			stage.Perform(t, 3, 1, func(s *stage.Stage) { drawRivals(s, rand.New(rand.NewPCG(seed, 5))) })
 		})
 	}
 }
 
-func drawRivals(s *stage, r *rand.Rand) {
+func drawRivals(s *stage.Stage, r *rand.Rand) {
 	const neither, ofSenders, ofReceiver = 0, 1, 2
-	wrongClocks, in := r.IntN(3), s.folderOf(files{"run/f": "old"})
+	wrongClocks, in := r.IntN(3), folderOf(s, files{"run/f": "old"})
 	wrong := func(whose int) time.Duration {
 		if whose != wrongClocks {
 			return 0
 		}
 		return time.Duration(r.IntN(200)-100) * time.Hour
 	}
-	senders := []*actor{s.bootForObjects(0), s.bootForObjects(1)}
+	senders := []*stage.Actor{bootForObjects(s, 0), bootForObjects(s, 1)}
 	for _, a := range senders {
-		a.setClock("boot", time.Unix(r.Int64N(1e8), 0), wrong(ofSenders))
+		setClock(a, "boot", time.Unix(r.Int64N(1e8), 0), wrong(ofSenders))
 	}
-	var receiver *actor
+	var receiver *stage.Actor
 	boots, booted := 0, time.Now().Add(-time.Hour)
 	start := func() {
-		receiver = s.bootForObjects(2)
-		receiver.setClock(fmt.Sprint(boots), booted, wrong(ofReceiver))
-		_, err := receiver.Offer(Folder{Name: "in", Path: in})
-		s.succeeds(err)
+		receiver = bootForObjects(s, 2)
+		setClock(receiver, fmt.Sprint(boots), booted, wrong(ofReceiver))
+		_, err := receiver.Offer(braid.Folder{Name: "in", Path: in})
+		s.Succeeds(err)
 	}
 	start()
 	var outcomes []chan error
 	send := func() {
 		name := []string{"run", "run/f"}[r.IntN(2)]
-		outcomes = append(outcomes, s.startCopy(senders[r.IntN(2)], fmt.Sprint(len(outcomes)), name, "in/"+name))
+		outcomes = append(outcomes, startCopy(s, senders[r.IntN(2)], fmt.Sprint(len(outcomes)), name, "in/"+name))
 	}
 	var sent []time.Time
 	for range 12 {
@@ -107,13 +109,13 @@ func drawRivals(s *stage, r *rand.Rand) {
 			send()
 			sent = append(sent, time.Now())
 		case event < 6:
-			s.split(mesh.Site(r.IntN(2)))
+			s.Split(mesh.Site(r.IntN(2)))
 		case event == 6:
-			s.split()
+			s.Split()
 		case receiver == nil:
 			start()
 		default:
-			receiver.kill()
+			receiver.Kill()
 			receiver = nil
 			if r.IntN(2) == 0 {
 				boots, booted = boots+1, time.Now()
@@ -121,7 +123,7 @@ func drawRivals(s *stage, r *rand.Rand) {
 		}
 		time.Sleep(time.Millisecond << r.IntN(14))
 	}
-	s.split()
+	s.Split()
 	if receiver == nil {
 		start()
 	}
@@ -144,6 +146,6 @@ func drawRivals(s *stage, r *rand.Rand) {
 	}
 	for range 3 { // those that follow each other at once are never refused
 		send()
-		s.succeeds(<-outcomes[len(outcomes)-1])
+		s.Succeeds(<-outcomes[len(outcomes)-1])
 	}
 }

@@ -1,4 +1,4 @@
-package braid
+package braid_test
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/stage"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -93,126 +95,126 @@ func TestACopyFailsAndReplacesNothingIfEitherEndIsDisturbed(t *testing.T) {
 		"a link takes the folder's place": {func(_, in string) { os.Symlink("other", in+"/run") }, "run is a link there"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			perform(t, 2, 1, func(s *stage) {
+			stage.Perform(t, 2, 1, func(s *stage.Stage) {
 				old := files{"other/a": "old"}
-				source, in := s.folderOf(files{"run/a": "new", "run/big": string(noise(1, 4e6)), "run/empty": ""}), s.folderOf(old)
-				s.offering(1, in)
+				source, in := folderOf(s, files{"run/a": "new", "run/big": string(noise(1, 4e6)), "run/empty": ""}), folderOf(s, old)
+				offering(s, 1, in)
 				disturbed := midway(source, in, func() { c.disturb(source, in) })
-				s.failsWith(s.bootForObjects(0).Copy(s.Context(), disturbed, "run", targets("in", "b"), CopyOptions{}), c.want)
+				s.FailsWith(bootForObjects(s, 0).Copy(s.Context(), disturbed, "run", targets("in", "b"), braid.CopyOptions{}), c.want)
 				time.Sleep(time.Second)
 				removeAll(in + "/.braid-partial-*")
-				s.holds(in, old)
+				holds(s, in, old)
 			})
 		})
 	}
 }
 
 func TestALinkWithinTheDestinationIsNotFollowed(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
 		old := files{"run/step-100/model": "100"}
-		source, in := s.folderOf(files{"run/best/model": "200"}), s.folderOf(old)
-		s.succeeds(os.Symlink("step-100", in+"/run/best"))
-		s.offering(1, in)
-		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{}), "run/best is a link there")
-		s.holds(in, old)
+		source, in := folderOf(s, files{"run/best/model": "200"}), folderOf(s, old)
+		s.Succeeds(os.Symlink("step-100", in+"/run/best"))
+		offering(s, 1, in)
+		s.FailsWith(bootForObjects(s, 0).Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), braid.CopyOptions{}), "run/best is a link there")
+		holds(s, in, old)
 	})
 }
 
 func TestAFileThatGoesOnPastItsSizeIsRefused(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		s.offering(1, s.TempDir())
-		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS("/proc"), "version", targets("in", "b"), CopyOptions{}), "holds more than the 0 bytes")
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		offering(s, 1, s.TempDir())
+		s.FailsWith(bootForObjects(s, 0).Copy(s.Context(), os.DirFS("/proc"), "version", targets("in", "b"), braid.CopyOptions{}), "holds more than the 0 bytes")
 	})
 }
 
 func TestOnlyBraidsOwnPartialFoldersAreLeftOut(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
 		sent := files{"run/.braid-partial-notes/a": "a", "run/.braid-partial-0123456789abcdef/b": "b"}
-		source, in := s.folderOf(sent), s.TempDir()
-		a, b := s.offering(0, source), s.offering(1, in)
+		source, in := folderOf(s, sent), s.TempDir()
+		a, b := offering(s, 0, source), offering(s, 1, in)
 		ctx, interrupt := context.WithCancel(s.Context())
-		s.failsWith(b.Copy(ctx, midway(s.folderOf(files{"f": string(noise(1, 4e6))}), source+"/run", interrupt), "f", targets("in/run/", "a"), CopyOptions{}), "canceled")
-		s.succeeds(a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{}))
-		s.holds(in, sent)
+		s.FailsWith(b.Copy(ctx, midway(folderOf(s, files{"f": string(noise(1, 4e6))}), source+"/run", interrupt), "f", targets("in/run/", "a"), braid.CopyOptions{}), "canceled")
+		s.Succeeds(a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), braid.CopyOptions{}))
+		holds(s, in, sent)
 	})
 }
 
 func TestANewHardLinkIsNoChange(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
 		sent := files{"f": string(noise(1, 4e6))}
-		source, in := s.folderOf(sent), s.TempDir()
-		s.offering(1, in)
+		source, in := folderOf(s, sent), s.TempDir()
+		offering(s, 1, in)
 		linked := midway(source, in, func() { os.Link(source+"/f", source+"/g") })
-		s.succeeds(s.bootForObjects(0).Copy(s.Context(), linked, "f", targets("in", "b"), CopyOptions{}))
-		s.holds(in, sent)
+		s.Succeeds(bootForObjects(s, 0).Copy(s.Context(), linked, "f", targets("in", "b"), braid.CopyOptions{}))
+		holds(s, in, sent)
 	})
 }
 
 func TestACopyBeginsAgainIfWhatWasKeptIsOfAnotherVersion(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		a, source, in := s.bootForObjects(0), s.folderOf(files{"f": string(noise(1, 4e6))}), s.TempDir()
-		s.offering(1, in)
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		a, source, in := bootForObjects(s, 0), folderOf(s, files{"f": string(noise(1, 4e6))}), s.TempDir()
+		offering(s, 1, in)
 		ctx, interrupt := context.WithCancel(s.Context())
-		s.failsWith(a.Copy(ctx, midway(source, in, interrupt), "f", targets("in", "b"), CopyOptions{}), "canceled")
+		s.FailsWith(a.Copy(ctx, midway(source, in, interrupt), "f", targets("in", "b"), braid.CopyOptions{}), "canceled")
 		scramble(source + "/f")
-		s.succeeds(a.Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), CopyOptions{}))
-		s.holds(in, files{"f": string(noise(99, 4e6))})
+		s.Succeeds(a.Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), braid.CopyOptions{}))
+		holds(s, in, files{"f": string(noise(99, 4e6))})
 	})
 }
 
 func TestAStaleCopyCannotWriteIntoItsSuccessor(t *testing.T) {
-	perform(t, 3, 1, func(s *stage) {
+	stage.Perform(t, 3, 1, func(s *stage.Stage) {
 		later := files{"f": string(noise(2, 12e6))}
-		a, b, first, second, in := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"f": string(noise(1, 4e6))}), s.folderOf(later), s.TempDir()
-		s.offering(2, in)
+		a, b, first, second, in := bootForObjects(s, 0), bootForObjects(s, 1), folderOf(s, files{"f": string(noise(1, 4e6))}), folderOf(s, later), s.TempDir()
+		offering(s, 2, in)
 		outcome, begun := make(chan error, 1), make(chan struct{})
 		var paused atomic.Bool
 		stale := hooked{midway(first, in, func() {
 			paused.Store(true)
 			time.AfterFunc(time.Second, func() {
 				removeAll(in + "/.braid-partial-*")
-				outcome <- b.Copy(s.Context(), midway(second, in, func() { close(begun) }), "f", targets("in", "c"), CopyOptions{})
+				outcome <- b.Copy(s.Context(), midway(second, in, func() { close(begun) }), "f", targets("in", "c"), braid.CopyOptions{})
 			})
 		}), func() {
 			if paused.Load() {
 				<-begun
 			}
 		}}
-		s.failsWith(a.Copy(s.Context(), stale, "f", targets("in", "c"), CopyOptions{}), "deleted during the copy")
-		s.succeeds(<-outcome)
-		s.holds(in, later)
+		s.FailsWith(a.Copy(s.Context(), stale, "f", targets("in", "c"), braid.CopyOptions{}), "deleted during the copy")
+		s.Succeeds(<-outcome)
+		holds(s, in, later)
 	})
 }
 
 func TestAVanishedSenderGivesWayToAnother(t *testing.T) {
-	perform(t, 3, 1, func(s *stage) {
-		a, in := s.bootForObjects(0), s.TempDir()
-		s.offering(2, in)
-		a.Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in, a.kill), "f", targets("in", "c"), CopyOptions{})
-		s.succeeds(s.bootForObjects(1).Copy(s.Context(), os.DirFS(s.folderOf(files{"f": "later"})), "f", targets("in", "c"), CopyOptions{}))
-		s.holds(in, files{"f": "later"})
+	stage.Perform(t, 3, 1, func(s *stage.Stage) {
+		a, in := bootForObjects(s, 0), s.TempDir()
+		offering(s, 2, in)
+		a.Copy(s.Context(), midway(folderOf(s, files{"f": string(noise(1, 4e6))}), in, a.Kill), "f", targets("in", "c"), braid.CopyOptions{})
+		s.Succeeds(bootForObjects(s, 1).Copy(s.Context(), os.DirFS(folderOf(s, files{"f": "later"})), "f", targets("in", "c"), braid.CopyOptions{}))
+		holds(s, in, files{"f": "later"})
 	})
 }
 
 func TestADisplacedSenderDoesNotReplaceTheLaterCopy(t *testing.T) {
 	for _, names := range [][2]string{{"run/f", "run/f"}, {"run/f", "run"}, {"run", "run/f"}, {"run", "run/other"}} {
-		perform(t, 3, 1, func(s *stage) {
-			a, b, in, stale := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), string(noise(1, 4e6))
-			s.offering(2, in)
-			outcome, second := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": "later", "run/other": "later"}))
-			err := a.Copy(s.Context(), midway(s.folderOf(files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
-				s.split(0)
+		stage.Perform(t, 3, 1, func(s *stage.Stage) {
+			a, b, in, stale := bootForObjects(s, 0), bootForObjects(s, 1), s.TempDir(), string(noise(1, 4e6))
+			offering(s, 2, in)
+			outcome, second := make(chan error, 1), os.DirFS(folderOf(s, files{"run/f": "later", "run/other": "later"}))
+			err := a.Copy(s.Context(), midway(folderOf(s, files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
+				s.Split(0)
 				go func() {
-					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), CopyOptions{})
-					s.split()
+					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), braid.CopyOptions{})
+					s.Split()
 				}()
-			}), names[0], targets("in/"+names[0], "c"), CopyOptions{})
-			s.succeeds(<-outcome)
+			}), names[0], targets("in/"+names[0], "c"), braid.CopyOptions{})
+			s.Succeeds(<-outcome)
 			if names[1] == "run/other" { // they have no file in common
-				s.succeeds(err)
+				s.Succeeds(err)
 				return
 			}
-			s.failsWith(err, "a later copy has written")
+			s.FailsWith(err, "a later copy has written")
 			if text, _ := os.ReadFile(in + "/run/f"); string(text) != "later" {
 				s.Errorf("%q: the later file was replaced", names)
 			}
@@ -222,26 +224,26 @@ func TestADisplacedSenderDoesNotReplaceTheLaterCopy(t *testing.T) {
 
 func TestADisplacedSenderDoesNotReplaceTheLaterCopyAfterARestart(t *testing.T) {
 	for _, names := range [][2]string{{"run/f", "run/f"}, {"run/f", "run"}, {"run", "run/f"}, {"run", "run/other"}} {
-		perform(t, 3, 1, func(s *stage) {
-			a, b, in, stale, later := s.bootForObjects(0), s.bootForObjects(1), s.TempDir(), string(noise(1, 4e6)), string(noise(2, 4e6))
-			receiver := s.offering(2, in)
-			outcome, second := make(chan error, 1), os.DirFS(s.folderOf(files{"run/f": later, "run/other": "later"}))
-			err := a.Copy(s.Context(), midway(s.folderOf(files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
-				s.split(0)
+		stage.Perform(t, 3, 1, func(s *stage.Stage) {
+			a, b, in, stale, later := bootForObjects(s, 0), bootForObjects(s, 1), s.TempDir(), string(noise(1, 4e6)), string(noise(2, 4e6))
+			receiver := offering(s, 2, in)
+			outcome, second := make(chan error, 1), os.DirFS(folderOf(s, files{"run/f": later, "run/other": "later"}))
+			err := a.Copy(s.Context(), midway(folderOf(s, files{"run/f": stale}), filepath.Dir(in+"/"+names[0]), func() {
+				s.Split(0)
 				go func() {
-					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), CopyOptions{})
-					receiver.kill()
+					outcome <- b.Copy(s.Context(), second, names[1], targets("in/"+names[1], "c"), braid.CopyOptions{})
+					receiver.Kill()
 					time.Sleep(time.Second)
-					s.offering(2, in)
-					s.split()
+					offering(s, 2, in)
+					s.Split()
 				}()
-			}), names[0], targets("in/"+names[0], "c"), CopyOptions{})
-			s.succeeds(<-outcome)
+			}), names[0], targets("in/"+names[0], "c"), braid.CopyOptions{})
+			s.Succeeds(<-outcome)
 			if names[1] == "run/other" { // they have no file in common
-				s.succeeds(err)
+				s.Succeeds(err)
 				return
 			}
-			s.failsWith(err, "has written to "+names[0])
+			s.FailsWith(err, "has written to "+names[0])
 			if text, _ := os.ReadFile(in + "/run/f"); string(text) != later {
 				s.Errorf("%q: the later file was replaced", names)
 			}
@@ -261,108 +263,108 @@ func TestASenderThatWasNeverAnsweredDoesNotReplaceTheLaterCopy(t *testing.T) {
 }
 
 func overtakeAnUnansweredCopy(t *testing.T, restart bool) {
-	defer func() { diskFault = nil }()
-	perform(t, 3, 1, func(s *stage) {
+	defer func() { *braid.DiskFault = nil }()
+	stage.Perform(t, 3, 1, func(s *stage.Stage) {
 		var cut atomic.Bool
 		heard, outcome := make(chan struct{}), make(chan error, 1)
-		diskFault = func() error { // the receiver looks at its disk before it answers
+		*braid.DiskFault = func() error { // the receiver looks at its disk before it answers
 			if !cut.Swap(true) {
-				s.split(0)
+				s.Split(0)
 				close(heard)
 			}
 			return nil
 		}
-		a, b, in := s.bootForObjects(0), s.bootForObjects(1), s.TempDir()
-		stale, later := os.DirFS(s.folderOf(files{"f": "stale"})), os.DirFS(s.folderOf(files{"f": "later"}))
-		receiver := s.offering(2, in)
-		go func() { outcome <- a.Copy(s.Context(), stale, "f", targets("in", "c"), CopyOptions{}) }()
+		a, b, in := bootForObjects(s, 0), bootForObjects(s, 1), s.TempDir()
+		stale, later := os.DirFS(folderOf(s, files{"f": "stale"})), os.DirFS(folderOf(s, files{"f": "later"}))
+		receiver := offering(s, 2, in)
+		go func() { outcome <- a.Copy(s.Context(), stale, "f", targets("in", "c"), braid.CopyOptions{}) }()
 		<-heard
-		s.succeeds(b.Copy(s.Context(), later, "f", targets("in", "c"), CopyOptions{}))
+		s.Succeeds(b.Copy(s.Context(), later, "f", targets("in", "c"), braid.CopyOptions{}))
 		if restart {
-			receiver.kill()
+			receiver.Kill()
 			time.Sleep(time.Second)
-			s.offering(2, in)
+			offering(s, 2, in)
 		}
-		s.split()
+		s.Split()
 		err := <-outcome
 		if text, _ := os.ReadFile(in + "/f"); string(text) != "later" {
 			s.Errorf("the later file was replaced")
 		}
-		s.failsWith(err, "has written to f")
+		s.FailsWith(err, "has written to f")
 	})
 }
 
 func TestAReceiverThatDiesAmidOrAfterItsRenamesOnlyDelaysACopy(t *testing.T) {
-	defer func() { diskFault = nil }()
+	defer func() { *braid.DiskFault = nil }()
 	for _, c := range []struct {
 		name, renamed string
 		finished      bool
 	}{{"run/a", "run/a", true}, {"run", "run/a", false}, {"run", "run/b", false}, {"run", "run/b", true}} {
-		perform(t, 2, 1, func(s *stage) {
+		stage.Perform(t, 2, 1, func(s *stage.Stage) {
 			sent := files{"run/a": "new", "run/b": "new"}
-			source, in := s.folderOf(sent), s.folderOf(files{"run/a": "old", "run/b": "old"})
+			source, in := folderOf(s, sent), folderOf(s, files{"run/a": "old", "run/b": "old"})
 			var died, restarted atomic.Bool
-			diskFault = func() error {
+			*braid.DiskFault = func() error {
 				text, _ := os.ReadFile(in + "/" + c.renamed)
 				records, _ := filepath.Glob(in + "/.braid-merging-*/*/plan")
 				if restarted.Load() || (!died.Load() && (string(text) != "new" || (c.finished && records != nil))) {
 					return nil
 				}
 				if !died.Swap(true) {
-					s.split(1)
+					s.Split(1)
 				}
 				return errors.New("the receiver is dead")
 			}
-			a, receiver, outcome := s.bootForObjects(0), s.offering(1, in), make(chan error, 1)
+			a, receiver, outcome := bootForObjects(s, 0), offering(s, 1, in), make(chan error, 1)
 			go func() {
-				outcome <- a.Copy(s.Context(), os.DirFS(source), c.name, targets("in/"+c.name, "b"), CopyOptions{})
+				outcome <- a.Copy(s.Context(), os.DirFS(source), c.name, targets("in/"+c.name, "b"), braid.CopyOptions{})
 			}()
-			s.until("the rename", died.Load)
-			receiver.kill()
+			s.Until("the rename", died.Load)
+			receiver.Kill()
 			time.Sleep(20 * time.Second) // its tries at an undo fail meanwhile
 			restarted.Store(true)
-			s.offering(1, in)
-			s.split()
-			s.succeeds(<-outcome)
+			offering(s, 1, in)
+			s.Split()
+			s.Succeeds(<-outcome)
 			if c.name != "run" {
 				sent["run/b"] = "old"
 			}
-			s.holds(in, sent)
+			holds(s, in, sent)
 		})
 	}
 }
 
 func TestACopyDoesNotFollowALinkThatMovedWhileItsReceiverRestarted(t *testing.T) {
 	for _, next := range []string{"8", "empty"} {
-		perform(t, 2, 1, func(s *stage) {
-			in := s.folderOf(files{"7/f": "seven", "8/f": "eight", "empty/other": ""})
-			s.succeeds(os.Symlink("7", in+"/current"))
-			receiver := s.offering(1, in)
-			err := s.bootForObjects(0).Copy(s.Context(), midway(s.folderOf(files{"f": string(noise(1, 4e6))}), in+"/7", func() {
-				time.AfterFunc(0, receiver.kill)
+		stage.Perform(t, 2, 1, func(s *stage.Stage) {
+			in := folderOf(s, files{"7/f": "seven", "8/f": "eight", "empty/other": ""})
+			s.Succeeds(os.Symlink("7", in+"/current"))
+			receiver := offering(s, 1, in)
+			err := bootForObjects(s, 0).Copy(s.Context(), midway(folderOf(s, files{"f": string(noise(1, 4e6))}), in+"/7", func() {
+				time.AfterFunc(0, receiver.Kill)
 				time.AfterFunc(time.Second, func() {
-					s.succeeds(errors.Join(os.Remove(in+"/current"), os.Symlink(next, in+"/current")))
-					s.offering(1, in)
+					s.Succeeds(errors.Join(os.Remove(in+"/current"), os.Symlink(next, in+"/current")))
+					offering(s, 1, in)
 				})
-			}), "f", targets("in/current/", "b"), CopyOptions{})
+			}), "f", targets("in/current/", "b"), braid.CopyOptions{})
 			if next == "empty" { // as after a restart on a new disk
-				s.succeeds(err)
+				s.Succeeds(err)
 			} else {
-				s.failsWith(err, "holds current/f was moved")
+				s.FailsWith(err, "holds current/f was moved")
 			}
-			s.holds(in+"/8", files{"f": "eight"})
+			holds(s, in+"/8", files{"f": "eight"})
 		})
 	}
 }
 
 func TestASourceWithAnAbsoluteLinkIsLeftAsItIs(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		shared := s.folderOf(files{"run/a": "a"})
-		s.succeeds(os.Symlink(s.folderOf(files{"f": "f"})+"/f", shared+"/run/link"))
-		s.offering(1, shared)
-		s.succeeds(s.bootForObjects(0).Copy(s.Context(), os.DirFS(shared), "run", targets("in", "b"), CopyOptions{}))
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		shared := folderOf(s, files{"run/a": "a"})
+		s.Succeeds(os.Symlink(folderOf(s, files{"f": "f"})+"/f", shared+"/run/link"))
+		offering(s, 1, shared)
+		s.Succeeds(bootForObjects(s, 0).Copy(s.Context(), os.DirFS(shared), "run", targets("in", "b"), braid.CopyOptions{}))
 		_, err := os.Readlink(shared + "/run/link")
-		s.succeeds(err)
+		s.Succeeds(err)
 	})
 }
 
@@ -371,45 +373,45 @@ func TestALinkToTheSourceIsReplaced(t *testing.T) {
 		relative, _ := filepath.Rel(filepath.Dir(to), from)
 		return os.Symlink(relative, to)
 	}} {
-		perform(t, 2, 1, func(s *stage) {
-			shared := s.folderOf(files{"step/a": "nine"})
-			s.succeeds(errors.Join(os.Mkdir(shared+"/best", 0o700), os.Chmod(shared+"/step", 0o700), link(shared+"/step/a", shared+"/best/a"), link(shared+"/step/a", shared+"/b")))
-			a := s.bootForObjects(0)
-			s.offering(1, shared)
-			s.succeeds(a.Copy(s.Context(), os.DirFS(shared), "step", targets("in/best", "b"), CopyOptions{}))
-			s.succeeds(a.Copy(s.Context(), os.DirFS(shared), "step/a", targets("in/b", "b"), CopyOptions{}))
-			s.succeeds(os.WriteFile(shared+"/step/a", []byte("ten"), 0o600))
-			s.holds(shared, files{"step/a": "ten", "best/a": "nine", "b": "nine"})
+		stage.Perform(t, 2, 1, func(s *stage.Stage) {
+			shared := folderOf(s, files{"step/a": "nine"})
+			s.Succeeds(errors.Join(os.Mkdir(shared+"/best", 0o700), os.Chmod(shared+"/step", 0o700), link(shared+"/step/a", shared+"/best/a"), link(shared+"/step/a", shared+"/b")))
+			a := bootForObjects(s, 0)
+			offering(s, 1, shared)
+			s.Succeeds(a.Copy(s.Context(), os.DirFS(shared), "step", targets("in/best", "b"), braid.CopyOptions{}))
+			s.Succeeds(a.Copy(s.Context(), os.DirFS(shared), "step/a", targets("in/b", "b"), braid.CopyOptions{}))
+			s.Succeeds(os.WriteFile(shared+"/step/a", []byte("ten"), 0o600))
+			holds(s, shared, files{"step/a": "ten", "best/a": "nine", "b": "nine"})
 		})
 	}
 }
 
 func TestAnEndpointClosesOnlyOnceItsMergeIsOver(t *testing.T) {
-	defer func() { diskFault = nil }()
-	perform(t, 2, 1, func(s *stage) {
+	defer func() { *braid.DiskFault = nil }()
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
 		sent := files{"run/a": "new", "run/b": "new"}
-		source, in := s.folderOf(sent), s.folderOf(files{"run/a": "old", "run/b": "old"})
+		source, in := folderOf(s, sent), folderOf(s, files{"run/a": "old", "run/b": "old"})
 		var merging atomic.Bool
-		diskFault = func() error {
+		*braid.DiskFault = func() error {
 			if _, err := os.Readlink(in + "/run/a"); err == nil || merging.Load() {
 				merging.Store(true)
 				time.Sleep(time.Second)
 			}
 			return nil
 		}
-		a, b := s.bootForObjects(0), s.offering(1, in)
-		go a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), CopyOptions{Patience: 5 * time.Second})
-		s.until("the merge", merging.Load)
+		a, b := bootForObjects(s, 0), offering(s, 1, in)
+		go a.Copy(s.Context(), os.DirFS(source), "run", targets("in", "b"), braid.CopyOptions{Patience: 5 * time.Second})
+		s.Until("the merge", merging.Load)
 		b.Close()
-		s.holds(in, sent)
+		holds(s, in, sent)
 	})
 }
 
 func TestACopyThatItsSenderNoLongerHearsReplacesNothing(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		source, in := s.folderOf(files{"f": "new"}), s.folderOf(files{"f": "old"})
-		s.offering(1, in)
-		s.drop(func(from, _ mesh.Host) bool { // the target falls silent once it has the bytes
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		source, in := folderOf(s, files{"f": "new"}), folderOf(s, files{"f": "old"})
+		offering(s, 1, in)
+		s.Drop(func(from, _ mesh.Host) bool { // the target falls silent once it has the bytes
 			for _, name := range append(filesBelow(in+staged), in+"/f") {
 				if text, _ := os.ReadFile(name); string(text) == "new" {
 					return from.Site == 1
@@ -417,7 +419,7 @@ func TestACopyThatItsSenderNoLongerHearsReplacesNothing(t *testing.T) {
 			}
 			return false
 		})
-		s.failsWith(s.bootForObjects(0).Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), CopyOptions{Patience: 2 * time.Second}), "no answer")
+		s.FailsWith(bootForObjects(s, 0).Copy(s.Context(), os.DirFS(source), "f", targets("in", "b"), braid.CopyOptions{Patience: 2 * time.Second}), "no answer")
 		if text, _ := os.ReadFile(in + "/f"); string(text) != "old" {
 			s.Errorf("the file holds %q", text)
 		}
@@ -425,64 +427,64 @@ func TestACopyThatItsSenderNoLongerHearsReplacesNothing(t *testing.T) {
 }
 
 func TestACopyOntoItsOwnSourceReachesItsOtherTargets(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
 		sent := files{"run/a": string(noise(1, 1e6)), "run/b": "b"}
-		source, in := s.folderOf(sent), s.TempDir()
-		time.AfterFunc(5*time.Second, func() { s.offering(1, in) })
-		s.succeeds(s.offering(0, source).Copy(s.Context(), os.DirFS(source), "run", targets("in", "a", "b"), CopyOptions{}))
-		s.holds(source, sent)
-		s.holds(in, sent)
+		source, in := folderOf(s, sent), s.TempDir()
+		time.AfterFunc(5*time.Second, func() { offering(s, 1, in) })
+		s.Succeeds(offering(s, 0, source).Copy(s.Context(), os.DirFS(source), "run", targets("in", "a", "b"), braid.CopyOptions{}))
+		holds(s, source, sent)
+		holds(s, in, sent)
 	})
 }
 
 func TestACopyWaitsForATargetThatRefusesItWhileRestarting(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		stopping, in := s.bootForObjects(1), s.TempDir()
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		stopping, in := bootForObjects(s, 1), s.TempDir()
 		time.AfterFunc(5*time.Second, func() {
-			stopping.kill()
-			s.offering(1, in)
+			stopping.Kill()
+			offering(s, 1, in)
 		})
-		s.succeeds(s.bootForObjects(0).Copy(s.Context(), os.DirFS(s.folderOf(files{"f": "new"})), "f", targets("in", "b"), CopyOptions{}))
-		s.holds(in, files{"f": "new"})
+		s.Succeeds(bootForObjects(s, 0).Copy(s.Context(), os.DirFS(folderOf(s, files{"f": "new"})), "f", targets("in", "b"), braid.CopyOptions{}))
+		holds(s, in, files{"f": "new"})
 	})
 }
 
 func TestAListThatTakesLongToCrossIsNotSilence(t *testing.T) {
-	perform(t, 3, 1, func(s *stage) {
-		a := s.bootForObjects(0)
-		s.offering(1, s.TempDir())
+	stage.Perform(t, 3, 1, func(s *stage.Stage) {
+		a := bootForObjects(s, 0)
+		offering(s, 1, s.TempDir())
 		conn, err := a.Dial(s.Context(), "b/0:3")
-		s.succeeds(err)
+		s.Succeeds(err)
 		conn.Write([]byte(`{"to":`))
-		s.succeeds(newTalk(conn, time.Second).hear(new(report), maxReport))
+		s.Succeeds(braid.NewTalk(conn, time.Second).Hear(new(braid.Report), braid.MaxReport))
 
 		// And the sender hears those reports, from a target that takes its time over the list.
 		long := fstest.MapFS{}
 		for n := range 40 {
 			long[strings.Repeat("x", 1e6)+strconv.Itoa(n)] = new(fstest.MapFile)
 		}
-		slow, err := s.bootForObjects(2).Listen(copyPort)
-		s.succeeds(err)
-		go serveTalks(slow, func(t *talk) {
+		slow, err := bootForObjects(s, 2).Listen(braid.CopyPort)
+		s.Succeeds(err)
+		go braid.ServeTalks(slow, func(t *braid.Talk) {
 			for range 5 {
 				time.Sleep(time.Second)
-				t.say(report{})
+				t.Say(braid.Report{})
 			}
-			t.say(report{Error: "it was heard out"})
-			t.hear(new(json.RawMessage), maxReport)
+			t.Say(braid.Report{Error: "it was heard out"})
+			t.Hear(new(json.RawMessage), braid.MaxReport)
 			time.Sleep(time.Second)
 		})
-		s.failsWith(a.Copy(s.Context(), long, ".", targets("in/run", "c"), CopyOptions{Patience: 3 * time.Second}), "it was heard out")
+		s.FailsWith(a.Copy(s.Context(), long, ".", targets("in/run", "c"), braid.CopyOptions{Patience: 3 * time.Second}), "it was heard out")
 	})
 }
 
 func TestAPublishedFileThatChangesAndKeepsItsTimeIsAnError(t *testing.T) {
-	perform(t, 2, 1, func(s *stage) {
-		a, b, folder := s.bootForObjects(0), s.bootForObjects(1), s.folderOf(files{"f": string(versionOf(3))})
+	stage.Perform(t, 2, 1, func(s *stage.Stage) {
+		a, b, folder := bootForObjects(s, 0), bootForObjects(s, 1), folderOf(s, files{"f": string(versionOf(3))})
 		f, err := os.Open(folder + "/f")
-		s.succeeds(errors.Join(err, a.PublishFrom("weights", 3, f, int64(len(versionOf(3))))))
+		s.Succeeds(errors.Join(err, a.PublishFrom("weights", 3, f, int64(len(versionOf(3))))))
 		scramble(folder + "/f")
-		_, _, err = b.Subscribe(Addr{Site: "a"}, "weights").Next(s.Context())
-		s.failsWith(err, "version 3 failed at its publisher: the data changed")
+		_, _, err = b.Subscribe(braid.Addr{Site: "a"}, "weights").Next(s.Context())
+		s.FailsWith(err, "version 3 failed at its publisher: the data changed")
 	})
 }

@@ -5,7 +5,7 @@
 ## The problem
 
 Founders fenced every relay of one site, and a step needs one relay at each. If the one that the old run heard there had lost the fence with its disk, the run moved its panel to it and went on.
-The promises listed that as an assumption, which covered more than the design allows. `lone_disk_test.go` has each form, and each gave two runs:
+The promises listed that as an assumption, which covered more than the design allows. `stage/onerun_empty_disk_test.go` has each form, and each gave two runs:
 
 | The old run | hears | Now |
 | --- | --- | --- |

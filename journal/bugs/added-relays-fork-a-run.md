@@ -19,4 +19,4 @@ It names that relay. Nothing tells this from a site of one, which has grown to f
 
 **Not taken.** Counting no new relay until it has met all. One empty disk beside one dead relay would then stop launches. Dating each relay in the cluster file would end the wait above, but the last release refuses a field that it does not know.
 
-**Test.** `added_test.go` and `TestDrawnLaunchesLeaveOneRunAsRelaysAreAdded`.
+**Test.** `stage/onerun_added_relays_test.go` and `TestDrawnLaunchesLeaveOneRunAsRelaysAreAdded`.

@@ -21,4 +21,4 @@ Holding the vote until every peer has shared would stop a caller that writes its
 **Cost.** One more state to write, and two round trips in the second step. Equal states must have equal bytes. A node of protocol 2 is not compared, nor are [founders that all share nothing](../limits.md#beyond-any-fix).
 A host that has fetched its state is taken to match, so a founder that is lost before it has been compared is never compared.
 
-**Test.** `founders_test.go`, and `test_founders_with_different_states_are_refused`.
+**Test.** `stage/membership_founders_test.go`, and `test_founders_with_different_states_are_refused`.

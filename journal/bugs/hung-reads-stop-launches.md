@@ -15,4 +15,4 @@ A job heeds only one such relay at a time (`naming/unread.go`). A relay that is 
 
 **Left.** A file that is larger than the memory which the relay may lock can still hold up its answers, if the disk hangs [later](hung-disk-stops-forwarding.md).
 
-**Test.** `TestARelayThatStartsOnAHungDiskAnswers` and `unread_test.go`.
+**Test.** `TestARelayThatStartsOnAHungDiskAnswers` and `stage/progress_hung_disks_test.go`.

@@ -41,4 +41,4 @@ A founder that follows a crash takes one more round trip on the LAN. Notes are a
 **Cure.** All of that has gone. A view's successor is now chosen on the disks of a panel of relays, so it has only one, and founders [fence the last run](../names.md) there.
 The guess that disks would not do was wrong: one restarted voter is always doubted, which bears one old disk. What is left is [assumed](../limits.md#what-agreement-assumes).
 
-**Test.** `forgetting_test.go` and `witness_test.go`, each with kept, old and empty disks; simulator, `TestLaunchSeeds` and the planted `stale-view`.
+**Test.** `stage/onerun_forgetful_relays_test.go` and `stage/onerun_quorums_test.go`, each with kept, old and empty disks; simulator, `TestLaunchSeeds` and the planted `stale-view`.

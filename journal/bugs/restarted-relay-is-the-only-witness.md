@@ -14,4 +14,4 @@ So it does if the relays that could vouch are taken out of the cluster file.
 
 **A wrong turn.** At first a site that was only catching up with a sole member also doubted its own relays, and gave the job up (elastic seeds 863 and 1345).
 
-**Test.** The variants with old disks in `forgetting_test.go` and `lone_disk_test.go`, `TestAReplacedSoleMemberTakesNoSiteInOnTheWordOfAnOldDisk`, `TestAJobIsToldAtOnceThatItIsLostIfTheClustersOnlyRelayRestarts`, `naming/model/disk.pml`.
+**Test.** The variants with old disks in `stage/onerun_forgetful_relays_test.go` and `stage/onerun_empty_disk_test.go`, `TestAReplacedSoleMemberTakesNoSiteInOnTheWordOfAnOldDisk`, `TestAJobIsToldAtOnceThatItIsLostIfTheClustersOnlyRelayRestarts`, `naming/model/disk.pml`.

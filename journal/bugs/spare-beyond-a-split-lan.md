@@ -28,4 +28,4 @@ What is assumed is that a relay which has been taken out of the cluster file has
 One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
 It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
 
-**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `witness_test.go`; `model/fence.pml`, which has no clocks and no assumption about who has stopped.
+**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `stage/onerun_quorums_test.go`; `model/fence.pml`, which has no clocks and no assumption about who has stopped.

@@ -24,4 +24,4 @@ A move kept the revision from when its view was entered, which had that very fla
 
 **Not taken.** Letting a move settle for one voter at each site. The next change of hosts would hang on the rest.
 
-**Test.** `referral_test.go`.
+**Test.** `stage/progress_unreachable_relays_test.go`.

@@ -21,3 +21,23 @@ All of them still run without it, and the seeds, whose worlds run side by side, 
 - With the detector beside everything else, and other work that took the load to 230, two tests of stopping forwarders failed, and a third hung. A stopping forwarder waits only 3 s for a far program's data;
   that this was the cause is inferred. In the same run Ray's four launches passed their 400 s, where they need about 110.
 - 96efe5d raced that package alone. An independent check called that a lighter load than before, so it is back among the other packages.
+
+## One stage
+
+**Problem.** By bfd7c2bb the whole took 40 minutes, and the tests on real sockets were raced only after all else had ended.
+
+**Choice.** All suites are now in one stage, and `scripts/timed.sh` prints each one's time. The root's tests run in parallel, which took them from 241 s to 145, and so do the planted bugs.
+Python starts with the tests in `python/tests/longest.txt`. The simulator's seeds have a memory limit of 20 GiB, since they had reached 57 GB.
+
+| suite | seconds | commit |
+| --- | --- | --- |
+| race-sim | 768 | 0b600ef1 |
+| Python, with 7,519 s of CPU | 707 | about fa5d22f2 |
+| race-timeless | 636 | 0b600ef1 |
+| the simulator, with 95 minutes of CPU | 624 | c7e081c0 |
+| e2e-chaos; e2e-lab | 458; 361 | 0b600ef1 |
+| race-timed; unit-timed | 365; 246 | 0b600ef1 |
+
+These are from separate runs. CPU is the limit now, and Python and the simulator use most of it.
+
+**What failed.** Beside other work, at a load of 200 to 450, `test_starts`, `test_ray` and `test_versions` ran out of time. `TestAFinishingForwarderEmptiesItsBacklog` failed there too; it passes alone, and was not traced.

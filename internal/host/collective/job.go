@@ -63,10 +63,10 @@ type Job struct {
 	groups    []uint32    // that have been prepared
 	now       time.Time   // for the ledger's sends
 
-	joined bool
-	next   uint64 // the step that Begin hands out
-	step   *Step  // begun and not decided
-	last   *Step  // the last that committed
+	joined, leaving bool
+	next            uint64 // the step that Begin hands out
+	step            *Step  // begun and not decided
+	last            *Step  // the last that committed
 
 	lastLooks reduce.Lease // see Step.LastLook
 	early     map[reduce.Name][]reduce.Message
@@ -325,7 +325,7 @@ func (j *Job) Begin(now time.Time) *Step {
 // Leave begins to close the job: an open step aborts, and no new one forms.
 // Close should follow when the ledger is Settled, or has had its chance.
 func (j *Job) Leave(now time.Time) {
-	j.now = now
+	j.now, j.leaving = now, true
 	switch {
 	case j.step == nil:
 	case j.elastic == nil:
@@ -395,7 +395,7 @@ func (j *Job) settle(now time.Time) {
 	j.followMembers(now)
 	j.engine.transport.TickBy(j.ledger.Deadline())
 	view, ok := j.ledger.View()
-	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled(), j.step != nil && j.step.Watched()}
+	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.leaving && j.ledger.Settled(), j.step != nil && j.step.Watched()}
 	if latest == j.seen {
 		return
 	}

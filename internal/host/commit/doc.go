@@ -35,7 +35,7 @@
 // # Files
 //
 //	what a caller gives and gets   config.go, fault.go, label.go, failure.go
-//	the open step                  stepstate.go, stage.go, paxos.go, notes.go
+//	the open step                  stepstate.go, stage.go, tally.go, paxos.go, notes.go
 //	the decided steps              ledger.go, reasons.go, will.go
 //	the view                       views.go, settlement.go
 //	signatures                     secret.go

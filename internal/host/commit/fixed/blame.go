@@ -47,17 +47,11 @@ func (r *round) ownWord(position int) commit.Fault {
 
 // straggler returns this site's slowest host, with nil for the delegate itself.
 func (r *round) straggler() (commit.Stage, *peer) {
-	worst, who := r.own.Progress(), (*peer)(nil)
-	for i, p := range r.locals {
-		s := r.hosts[i].Progress()
-		if !r.enrolled(p) || r.quiet(p) {
-			s = commit.Absent
-		}
-		if commit.Suspicion[s] > commit.Suspicion[worst] {
-			worst, who = s, p
-		}
+	worst, place := r.hosts.Slowest()
+	if place == 0 {
+		return worst, nil
 	}
-	return worst, who
+	return worst, r.locals[place-1]
 }
 
 func (r *round) localSuspect() commit.Fault {
@@ -97,7 +91,7 @@ func (r *round) restart() commit.Fault {
 	}
 	for i, p := range r.locals {
 		if !r.enrolled(p) {
-			f, voted = f.Or(r.localRestart(p)), voted && r.hosts[i].Voted
+			f, voted = f.Or(r.localRestart(p)), voted && r.hosts.Of(1+i).Voted
 		}
 	}
 	if !f.Exists() {

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const crowd = 48
+
 func TestRandomFaultsAtACrowdedSite(t *testing.T) {
 	for seed := range *seeds / 200 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

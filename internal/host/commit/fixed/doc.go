@@ -5,7 +5,7 @@
 // # Files
 //
 //	the host            Member (member.go, memory.go)
-//	its messages        neighbourhood (neighbours.go, message.go, gossip.go, crowd.go)
+//	its messages        neighbourhood (neighbours.go, message.go, gossip.go)
 //	the open step       round (round.go, blame.go, verdict.go, refusal.go)
 //	who comes next      gathering (gathering.go, offer.go)
 //	the next view       reformer (reform.go)

@@ -43,8 +43,7 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if p != nil {
 		m.round.noteMissed() // while it still shows: a process that slept has had no Tick
 		routine := m.routine(p, msg)
-		m.hear(p, msg)
-		if routine && m.putsOffTick() {
+		if news := m.hear(p, msg); routine && !news {
 			return nil
 		}
 	} else {
@@ -122,17 +121,26 @@ func (m *Member) answer(to mesh.Host, msg *message) {
 	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch, r.wholeFor(msg))
 }
 
-// hear takes in a neighbour's message.
-func (m *Member) hear(p *peer, msg *message) {
+// routine reports whether a message that is about to be heard only says that one of this delegate's hosts is
+// still there, and how far it has come. A Tick looks at all of them, so it follows only if that is news for the site.
+func (m *Member) routine(p *peer, msg *message) bool {
+	last := p.state
+	return m.delegate && p.local && m.inView() && m.failure == commit.Healthy && !m.leaving && last != nil && !m.quiet(p) &&
+		msg.failure == commit.Healthy && msg.incarnation == p.Incarnation && msg.echo == m.cfg.Incarnation && msg.settings == m.settings &&
+		msg.SameView(&m.views.ViewNews) && msg.Stamp == last.Stamp && !msg.Sealing && !msg.Sealed && !msg.Fenced && msg.next() <= m.Next()
+}
+
+// hear takes in a neighbour's message, and reports whether it has news of the open step.
+func (m *Member) hear(p *peer, msg *message) (news bool) {
 	if !p.Advance(msg.incarnation, msg.generation, msg.sequence) {
 		if msg.answer {
 			m.overhear(msg) // it may be from the job that its host closed before this one
 		}
-		return
+		return false
 	}
 	p.state = nil
 	if msg.echo != m.cfg.Incarnation {
-		return
+		return false
 	}
 	p.heard, p.failed = m.now, msg.failure != commit.Healthy
 	if msg.settings == m.settings && (m.hasJoined || !msg.hasJoined || msg.whole != nil) {
@@ -156,9 +164,10 @@ func (m *Member) hear(p *peer, msg *message) {
 		case !m.delegate:
 			m.gathering.note(msg.proposal)
 		case m.inView() && msg.SameView(&m.views.ViewNews) && msg.ledger.Next == m.ledger.Next:
-			m.round.record(p, msg)
+			return m.round.record(p, msg)
 		}
 	}
+	return false
 }
 
 // overhear takes in a message between a delegate and another site's plain host.

@@ -32,7 +32,6 @@ type Member struct {
 	clash   commit.Clash
 	leaving bool
 	born    time.Time
-	ticked  time.Time
 }
 
 // New returns a member that knows nothing. It sends nothing before its first
@@ -76,7 +75,7 @@ func New(cfg commit.Config, now time.Time) *Member {
 
 // Tick does whatever is due.
 func (m *Member) Tick(now time.Time) {
-	m.now, m.ticked, m.alarm = now, now, now.Add(m.cfg.Heartbeat())
+	m.now, m.alarm = now, now.Add(m.cfg.Heartbeat())
 	switch {
 	case m.failure != commit.Healthy:
 	case !m.hasJoined && m.clash.Certain(now):
@@ -269,6 +268,7 @@ func (m *Member) lead() bool {
 // decide does a delegate's work on the open step, and reports whether that has ended.
 func (m *Member) decide() bool {
 	r, v := &m.round, &m.views
+	r.muster()
 	if !r.checking && r.readyToCheck() {
 		r.checking = true
 		v.Keeper.Open(m.now)

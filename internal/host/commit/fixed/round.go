@@ -1,7 +1,6 @@
 package fixed
 
 import (
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
@@ -27,7 +26,7 @@ type round struct {
 	refused  commit.Fault // see refusal.go
 
 	// A delegate's.
-	hosts     []part       // as locals
+	hosts     commit.Tally // this one, and then the locals
 	parts     []part       // as remotes, with this site's filled in
 	overdue   commit.Fault // who was to blame when a host of this site expired
 	brokenAt  time.Time    // when a restart was noticed
@@ -40,9 +39,9 @@ type round struct {
 
 func (r *round) reset() {
 	if r.parts == nil {
-		r.hosts, r.parts = make([]part, len(r.locals)), make([]part, len(r.remotes))
+		r.parts = make([]part, len(r.remotes))
 	}
-	clear(r.hosts)
+	r.hosts.Reset(1 + len(r.locals))
 	clear(r.parts)
 	*r = round{neighbourhood: r.neighbourhood, hosts: r.hosts, parts: r.parts}
 }
@@ -51,20 +50,27 @@ func (r *round) noteOpen(now time.Time)              { commit.FirstTime(&r.opene
 func (r *round) noteBreak(now time.Time) time.Time   { return commit.FirstTime(&r.brokenAt, now) }
 func (r *round) noteSettled(now time.Time) time.Time { return commit.FirstTime(&r.settledAt, now) }
 
-// record notes what a delegate's neighbour says of the current step.
-func (r *round) record(p *peer, msg *message) {
-	var slot *part
+// record notes what a delegate's neighbour says of the current step, and reports whether that may call for anything.
+func (r *round) record(p *peer, msg *message) (news bool) {
 	switch {
 	case p.local && r.enrolled(p):
-		slot = &r.hosts[p.index]
+		news = r.hosts.Set(1+p.index, msg.StepState)
 	case !p.local && r.view.entries[p.index].delegate == p.Incarnation:
-		slot = &r.parts[p.index]
+		r.parts[p.index], news = part{msg.StepState, msg.stage, msg.suspect, msg.missed, msg.held, msg.acceptor}, true
 	default:
-		return
+		return true
 	}
-	*slot = part{msg.StepState, msg.stage, msg.suspect, msg.missed, msg.held, msg.acceptor}
 	if msg.Opened {
 		r.noteOpen(r.now)
+	}
+	return news
+}
+
+// muster brings the tally up to date with this host's own state, and with the hosts that have gone or fallen silent.
+func (r *round) muster() {
+	r.hosts.Set(0, r.own)
+	for i, p := range r.locals {
+		r.hosts.SetAbsent(1+i, !r.enrolled(p) || r.quiet(p))
 	}
 }
 
@@ -75,16 +81,14 @@ func (r *round) readyToCheck() bool {
 			r.begun = r.begun.With(mesh.Site(i))
 		}
 	}
-	return r.begun.Len() == len(r.parts) && r.own.Voted && !slices.ContainsFunc(r.hosts, func(h part) bool { return !h.Voted })
+	return r.begun.Len() == len(r.parts) && r.hosts.Sum(r.cfg.Self.Site).Voted
 }
 
 // tally sums up this site's hosts, and casts its vote if it may.
 func (r *round) tally(mayVote bool) {
 	site := &r.parts[r.site]
-	sum := r.own
-	for _, h := range r.hosts {
-		sum.Add(r.cfg.Self.Site, h.StepState)
-	}
+	r.hosts.Set(0, r.own)
+	sum := r.hosts.Sum(r.cfg.Self.Site)
 	if sum.Voted && !site.Voted && mayVote && !r.refused.Exists() {
 		site.Voted, site.Digest, site.Labels = true, sum.Digest, sum.Labels
 	}

@@ -144,8 +144,8 @@ func (f findings) print() {
 		fmt.Printf("from %5.1f s: %.2f\n", w.Steps[0].Start, syncs[i])
 	}
 	all := slices.Concat(syncs...)
-	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.2f, least %.3f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(leasts), meanOf(floors))
-	fmt.Printf("results are held by half of the hosts at %.2f s, by nine in ten at %.2f, and by the last at %.2f\n", held[0], held[1], held[2])
+	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.3f, least %.3f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(leasts), meanOf(floors))
+	fmt.Printf("results are held by half of the hosts at %.3f s, by nine in ten at %.3f, and by the last at %.3f\n", held[0], held[1], held[2])
 	purposes, total := "", 0.0
 	for p := range f.Worlds[0].Bytes {
 		var bytes float64

@@ -6,6 +6,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 
 **Figures**
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 492 machines, by phase, beside its limit
+- [real-machines-with-capacities.md](real-machines-with-capacities.md): the same job after capacities, beside bfd7c2bb
 - [hard-cases.md](hard-cases.md): the hard scenarios after capacities and detours, and what got worse
 - [uneven-machines.md](uneven-machines.md): stolen time in the lab, why the first half took 2.5 s, and the corpus's baseline
 - [least-time.md](least-time.md): one linear program for links and machines, and how it was checked

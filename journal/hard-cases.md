@@ -23,7 +23,7 @@ No limit holds in all three runs. `hot-shards`, `swings`, `metros`, `eight`, `fr
 
 - **`larkspur` is about 2% slower,** mostly in its first step, and used 9% more CPU by the median. Hosts' slow start is in that step; that it is the cause is inferred.
 - **`full-hosts` gains nothing, and is 3 to 13% slower.** The simulator gave 4.8 s, so trusting it was a wrong guess. The difference has not been traced, and is the first thing to trace.
-- **`noisy-tenth` took 3.30, 3.33 and 3.29 on fa5d22f2.** Since 868f4db0 a host forgets a young measure when its relays are full. That may be the cost, but it was not timed alone.
+- **`noisy-tenth` took 3.30, 3.33 and 3.29 on fa5d22f2.** Since d1a0c307 a host forgets a young measure when its relays are full. That may be the cost, but it was not timed alone.
 
 ## What stands in the way
 

@@ -136,6 +136,9 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 	}
 	m.Frame = f
 	defer j.settle(now)
+	if m.Kind == reduce.KindBatch {
+		return j.deliverBatch(now, from, m)
+	}
 	return j.deliver(now, from, m)
 }
 

@@ -34,7 +34,7 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport
 	case j.engine.early >= j.engine.earlyLimit:
 		return j.engine.putOff(j, from, m)
 	}
-	j.keepEarly(m)
+	j.keepEarly(m.Keep())
 	return transport.Kept
 }
 

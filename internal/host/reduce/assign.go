@@ -196,7 +196,7 @@ func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
 	m := o.message(kind, slice)
 	m.Body = body
 	for rank := 1; rank < len(o.attempt.job.sites); rank++ {
-		o.attempt.send(now, rank, m, transport.Message{Class: wire.Control})
+		o.attempt.notify(now, rank, m)
 	}
 }
 

@@ -44,6 +44,7 @@ type Attempt struct {
 	sealed     bool
 	spoilt     bool // a check has failed here
 	lease      Lease
+	batches    batches
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
@@ -116,6 +117,7 @@ func (a *Attempt) Advance(now time.Time) {
 	a.followCapacity(now)
 	a.assign(now)
 	a.review(now)
+	a.sendBatches(now)
 }
 
 // Done reports whether a sealed attempt holds all its results and has checked them, and then returns their digest.

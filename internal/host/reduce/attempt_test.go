@@ -94,10 +94,17 @@ func (p *party) run(most int) {
 		to, frame := p.members[l.To.Site], wire.Alloc(len(l.Head)+len(l.Body))
 		m, err := Decode(append(append(frame.B[:0], l.Head...), l.Body...))
 		m.Frame = frame
-		if err != nil || !to.job.Admit(p.now, l.from, &m) {
-			panic("a member has sent a message that is not admitted")
+		all, kept := []Message{m}, false
+		if m.Kind == KindBatch {
+			all, err = m.Unpack()
 		}
-		if to.attempt.Op(m.Name).Deliver(p.now, m) != transport.Kept {
+		for _, m := range all {
+			if err != nil || !to.job.Admit(p.now, l.from, &m) {
+				panic("a member has sent a message that is not admitted")
+			}
+			kept = to.attempt.Op(m.Name).Deliver(p.now, m) == transport.Kept
+		}
+		if !kept {
 			frame.Release()
 		}
 		if p.rand.IntN(3) > 0 {

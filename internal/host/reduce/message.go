@@ -30,6 +30,8 @@ type Name struct {
 // Message is the one layout that all kinds share. Each carries the whole spec,
 // so that a disagreement is found by whichever arrives first.
 type Message struct {
+	batched bool // it came in a batch, whose frame it shares
+
 	Kind uint8
 	Job  uint64
 	Name
@@ -68,6 +70,6 @@ func Decode(payload []byte) (Message, error) {
 		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.Body = r.Rest()
-	r.Require(m.Kind >= kindBegun && m.Kind <= kindCapacity && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(((m.Kind >= kindBegun && m.Kind <= kindCapacity) || m.Kind == KindBatch) && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Op is one operation at one member.
@@ -70,7 +69,7 @@ func (o *Op) Start(now time.Time) {
 	if j.rank == 0 {
 		a.lead(now, o)
 	} else {
-		a.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
+		a.notify(now, 0, o.message(kindBegun, 0))
 	}
 }
 

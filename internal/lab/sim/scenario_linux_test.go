@@ -25,6 +25,7 @@ var (
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
+	scenarioWhom  = flag.String("stalled", "relays,firsts,hosts", "which nodes -stall pauses: relays, sites' first hosts, and their other hosts")
 	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
 	scenarioShape = flag.Duration("shaper", 0, "give each relay a queue of its own, and deal them shares of the link this often")
 	scenarioOmits = flag.String("without", "", "sites that the job leaves out, with commas between")
@@ -169,7 +170,13 @@ func (m measurement) run(t *testing.T) (got figures) {
 	}
 	if *scenarioStall > 0 {
 		for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole)) {
-			s.stall(p.machine, *scenarioStall)
+			kind := "relays"
+			if p.role == hostRole {
+				kind = [...]string{"firsts", "hosts"}[min(p.id, 1)]
+			}
+			if strings.Contains(*scenarioWhom, kind) {
+				s.stall(p.machine, *scenarioStall)
+			}
 		}
 	}
 	traceZero = s.now

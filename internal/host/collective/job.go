@@ -143,7 +143,8 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading,
-		Send: j.sender(j.postState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
+		Send: j.sender(j.postState(false)), Hasten: j.sender(j.postState(true)),
+		Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
 		Paused: e.transport.Paused(now),
 	}
 	e.transport.Keys.Draw(ledger.Secret[:])
@@ -179,12 +180,14 @@ func (j *Job) ask(to mesh.Site, q panel.Question) {
 }
 
 // postState lets a slow path thin the job's news, but not so far that a lost message or two would use up the peer's patience.
-func (j *Job) postState(now time.Time, to mesh.Host, typ transport.Type, head, body []byte) {
+func (j *Job) postState(awaited bool) func(time.Time, mesh.Host, transport.Type, []byte, []byte) {
 	patience := j.cfg.Patience
 	if j.cfg.MinSites > 0 {
 		patience = cmp.Or(patience, elastic.DefaultPatience)
 	}
-	j.engine.transport.PostState(now, to, typ, head, body, patience/3)
+	return func(now time.Time, to mesh.Host, typ transport.Type, head, body []byte) {
+		j.engine.transport.PostState(now, to, typ, head, body, patience/3, awaited)
+	}
 }
 
 // sender returns what the ledger sends its messages with.

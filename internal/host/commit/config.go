@@ -23,6 +23,8 @@ type Config struct {
 	// Send may lose, reorder and duplicate messages. It borrows msg, and must
 	// not call the Member.
 	Send func(to mesh.Host, msg []byte)
+	// Hasten, if set, is Send for news that a step waits for. It may spend more to arrive sooner.
+	Hasten func(to mesh.Host, msg []byte)
 	// Ask sends a question to a site's relays, with no promise. Their answers go to Answered.
 	Ask     func(to mesh.Site, q panel.Question)
 	Process uint32 // names this host's process to them
@@ -46,6 +48,15 @@ type Cluster interface {
 	Reaches(mesh.Site) bool
 	// SiteName returns a site's, for errors.
 	SiteName(mesh.Site) string
+}
+
+// Post sends a message, in haste if a step waits for it.
+func (c *Config) Post(to mesh.Host, msg []byte, awaited bool) {
+	if awaited && c.Hasten != nil {
+		c.Hasten(to, msg)
+	} else {
+		c.Send(to, msg)
+	}
 }
 
 // Position returns this site's in Hosts.

@@ -95,6 +95,9 @@ func (a *Asker) Ask(now time.Time, to mesh.Site, q panel.Question) {
 	a.unanswered[to] = cmp.Or(len(q.Relays), len(a.access.Table[to].Relays))
 	a.client.Expect(to, a.RelaysUp(to)...)
 	if f := a.client.Frame(q, wire.Header{Flags: wire.Turn(turn), Source: a.self.ID, Route: route}); f != nil {
+		if len(route) == 1 && q.Note.Count > 0 && len(firsts) > 1 { // a commit waits for it, so no one relay's pause may
+			firsts[(way/wire.Turns+1)%len(firsts)].Send(now, f.Clone())
+		}
 		first.Send(now, f)
 	}
 }

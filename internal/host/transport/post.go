@@ -7,6 +7,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
@@ -35,7 +36,8 @@ type state struct {
 
 // PostState is Post for a series of payloads of which each replaces the last, and that have the same head.
 // On a path so slow that they would crowd out chunks, only the latest is sent now and then: but at least once within a time, if that is not zero.
-func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body []byte, within time.Duration) {
+// On any other path one that is awaited goes by two relays, so that neither's pause delays it.
+func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body []byte, within time.Duration, awaited bool) {
 	p := t.peer(to)
 	i := slices.IndexFunc(t.states, func(s state) bool { return s.peer == p && s.typ == typ && slices.Equal(s.head, head) })
 	if i >= 0 {
@@ -54,6 +56,11 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 	if gap >= leastStateGap {
 		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), within: within, free: now.Add(gap), sent: now, worth: t.stateWorth(to.Site, len(body))})
 		t.TickBy(now.Add(gap))
+	} else if awaited && p.Confirmed() && t.Keys.Has(to) && !t.Replaced() {
+		if w := p.ways.Second(now); w.Relay != nil {
+			h := wire.Header{Flags: wire.Turn(w.Turn), Source: t.cfg.Self.ID, Dest: to.ID, Route: w.Path.Sites}
+			w.Relay.Send(now, wire.Seal(h, wire.Packet{From: t.incarnation, To: p.Incarnation(), Type: uint8(typ), Payload: head}, body, t.Keys.Next(to)))
+		}
 	}
 }
 
@@ -74,7 +81,7 @@ func (t *Transport) tickStates(now time.Time) {
 	})
 	for _, s := range due {
 		if s.body != nil && s.epoch == s.peer.Epoch() {
-			t.PostState(now, s.peer.Host, s.typ, s.head, s.body, s.within)
+			t.PostState(now, s.peer.Host, s.typ, s.head, s.body, s.within, false)
 		}
 	}
 }

@@ -160,7 +160,7 @@ func TestOnlyTheLatestStateCrossesASlowLink(t *testing.T) {
 		first := send(n, "first", transport.Message{})
 		n.Until("the two have met", func() bool { return first.acks == 1 })
 		for i := range 100 {
-			n.Hosts[0].PostState(n.Now, far, transport.TypeStream, []byte("state "), fmt.Append(nil, i), 0)
+			n.Hosts[0].PostState(n.Now, far, transport.TypeStream, []byte("state "), fmt.Append(nil, i), 0, true)
 			n.Step()
 		}
 		n.Wait(time.Second)

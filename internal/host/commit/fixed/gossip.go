@@ -231,7 +231,7 @@ func (m *Member) gossipWide() {
 	pending := r.proposal != 0 || r.Voted || r.Complaint.Exists() || r.acceptor.Promised != 0 || r.Sealing
 	for _, p := range m.remotes {
 		if p != nil && m.claimTurn(p, changed, pending || p.behind(&r), commit.WideRepeat) {
-			e := envelope{echo: p.Incarnation}
+			e := envelope{echo: p.Incarnation, awaited: changed && r.Opened}
 			if m.inView() {
 				e.suspect = m.round.localSuspect()
 			} else if !m.hasJoined {
@@ -260,7 +260,7 @@ func (m *Member) gossipLocal() {
 			if !suspect.Exists() {
 				suspect = m.Suspect(m.now)
 			}
-			m.send(p.host, envelope{echo: p.Incarnation, suspect: suspect}, m.local, r.wholeFor(p.state))
+			m.send(p.host, envelope{echo: p.Incarnation, suspect: suspect, awaited: changed && m.inView()}, m.local, r.wholeFor(p.state))
 		}
 	}
 }
@@ -269,8 +269,8 @@ func (m *Member) gossipUp() {
 	r := report{failure: m.failure, memory: m.memory(), ready: m.free(), proposal: m.gathering.noted, offers: m.openOffers(), StepState: m.round.own,
 		closed: m.hasClosed()}
 	pending := r.ready || !m.inView() || r.Pending()
-	if m.claimTurn(m.head, m.revise(&m.local, &r), pending, localRepeat) {
-		m.send(m.head.host, envelope{echo: m.head.Incarnation}, m.local, r.wholeFor(m.head.state))
+	if changed := m.revise(&m.local, &r); m.claimTurn(m.head, changed, pending, localRepeat) {
+		m.send(m.head.host, envelope{echo: m.head.Incarnation, awaited: changed && r.Pending()}, m.local, r.wholeFor(m.head.state))
 	}
 	if m.inView() && m.quiet(m.head) {
 		m.plead(m.local, m.round.own.Opened)

@@ -30,6 +30,7 @@ type envelope struct {
 	answer      bool         // to one who is not a neighbour; never itself answered
 	joined      bool         // the memory is the sender's own
 	suspect     commit.Fault // to a host: whom the step waits for; to a delegate: which host of this site
+	awaited     bool         `wire:"-"` // see Config.Hasten
 }
 
 // report is the sender's state. Between delegates, it speaks for the whole site.

@@ -119,7 +119,7 @@ func (n *neighbourhood) send(to mesh.Host, e envelope, report []byte, whole *pan
 	e.kind, e.settings, e.incarnation = commit.KindMessage, n.settings, n.cfg.Incarnation
 	e.generation, e.sequence, e.joined = n.cfg.Generation, n.sequence, n.hasJoined
 	n.wire = commit.AppendView(append(wire.Append(n.wire[:0], e), report...), whole)
-	n.cfg.Send(to, n.wire)
+	n.cfg.Post(to, n.wire, e.awaited)
 }
 
 func (n *neighbourhood) rosterHash() uint64 {

@@ -1,0 +1,17 @@
+package ways
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Second returns the way that ToPost would, were the relay of its first choice gone. Its relay is nil if there is no other.
+func (s *Record) Second(now time.Time) Way {
+	w := s.ToPost(now)
+	if w.Relay != nil {
+		w.Relay, _ = s.Open(w.Path, wire.Control, []*access.Relay{w.Relay})
+	}
+	return w
+}

@@ -74,14 +74,14 @@ func (r *round) muster() {
 	}
 }
 
-// readyToCheck reports whether this site's hosts have voted, and every other host has begun the step.
+// readyToCheck reports whether every host has begun the step, and one of this site's has voted. The check then overlaps the others' last chunks.
 func (r *round) readyToCheck() bool {
 	for i, s := range r.parts {
 		if i == r.site || s.Voted || s.stage.Begun() {
 			r.begun = r.begun.With(mesh.Site(i))
 		}
 	}
-	return r.begun.Len() == len(r.parts) && r.hosts.Sum(r.cfg.Self.Site).Voted
+	return r.begun.Len() == len(r.parts) && r.hosts.Finishing()
 }
 
 // tally sums up this site's hosts, and casts its vote if it may.

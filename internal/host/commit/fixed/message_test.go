@@ -33,7 +33,7 @@ func largest() *message {
 func sampleMessage(v view, l commit.Ledger, f commit.Fault, count uint64) *message {
 	news, whole := committest.SampleView(panel.View{Seats: []panel.Seat{{Roster: 1}}, State: wire.Append(nil, stored{v, l})})
 	return &message{
-		envelope{commit.KindMessage, 1, 2, 3, 1<<64 - 1, count, true, true, f},
+		envelope{commit.KindMessage, 1, 2, 3, 1<<64 - 1, count, true, true, f, false},
 		report{
 			failure: commit.Lost, memory: memory{true, v, l, f, news, whole}, ready: true, roster: 7, process: 9, proposal: 8, offers: offers{v, count}, spentAt: count,
 			word:      naming.Word{Attempt: 1, Run: news.Run, Stage: 1, Voters: news.Voters, Found: []panel.RunID{{2}}},

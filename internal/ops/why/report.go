@@ -66,7 +66,7 @@ type Role struct {
 	// Held has the shares of the time in which work waited for "processors", "links", a host's "throttles" or the "site" network.
 	Held map[string]float64 `json:"held"`
 
-	SentMbps    float64 `json:"sent_mbps"` // over its network cards; of chunks alone, if those were not measured
+	SentMbps    float64 `json:"sent_mbps"` // over its busiest network card; of chunks alone, if that was not measured
 	BusiestMbps float64 `json:"busiest_mbps"`
 
 	// These are of all the nodes, and the whole step.

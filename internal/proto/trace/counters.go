@@ -123,7 +123,7 @@ const (
 	StolenCPU        // other tenants of a virtual machine's host
 	DiskCPU          // idle, with a disk awaited
 	IdleCPU
-	BytesIn // over its network cards
+	BytesIn // over its busiest network card
 	BytesOut
 	PacketsDropped // by its cards, or for want of room in a UDP socket
 	Retransmitted  // TCP segments

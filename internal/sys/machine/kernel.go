@@ -25,7 +25,12 @@ type kernel struct {
 	allowed         unix.CPUSet
 	buffer          []byte
 	fields          [][]byte
+	cards           map[string]traffic // as last read
+	carried         traffic
 }
+
+// traffic is in bytes.
+type traffic struct{ in, out float64 }
 
 func openKernel(proc string) *kernel {
 	open := func(name string) *os.File {
@@ -98,15 +103,22 @@ func (k *kernel) readProcessors(m *trace.Machine) {
 	})
 }
 
+// Tunnels, bridges and bonds each count the same packet again, so only the card that has been busiest since the last reading counts.
 func (k *kernel) readCards(m *trace.Machine) {
 	const bytesIn, droppedIn, bytesOut, droppedOut = 1, 4, 9, 12
+	var most traffic
+	before := k.cards
+	k.cards = make(map[string]traffic, len(before))
 	k.lines(k.dev, "", func(name []byte) {
 		if string(name) != "lo" {
-			m[trace.BytesIn] += k.sum(bytesIn)
-			m[trace.BytesOut] += k.sum(bytesOut)
+			now, last := traffic{k.sum(bytesIn), k.sum(bytesOut)}, before[string(name)]
+			k.cards[string(name)] = now
+			most = traffic{max(most.in, now.in-last.in), max(most.out, now.out-last.out)}
 			m[trace.PacketsDropped] += k.sum(droppedIn, droppedOut)
 		}
 	})
+	k.carried = traffic{k.carried.in + most.in, k.carried.out + most.out}
+	m[trace.BytesIn], m[trace.BytesOut] = k.carried.in, k.carried.out
 }
 
 func (k *kernel) readProtocols(m *trace.Machine) {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,6 +33,28 @@ func TestTheKernelsFilesAreReadForTheProcessorsThatTheNodeMayUse(t *testing.T) {
 		trace.BytesIn: 1000, trace.BytesOut: 2000, trace.PacketsDropped: 15, trace.Retransmitted: 11}
 	if got != want || got[trace.OwnCPU] == 0 {
 		t.Errorf("read %v, want %v", got, want)
+	}
+}
+
+func TestAPacketCountsOnceThoughItPassesATunnelAndACard(t *testing.T) {
+	proc := t.TempDir()
+	write := func(idle, tunnel, card int) {
+		var text string
+		for name, bytes := range map[string]int{"ib0": idle, "tun0": tunnel, "eth0": card} {
+			text += fmt.Sprintf("%s: %d 0 0 0 0 0 0 0 %d 0 0 0 0 0 0 0\n", name, bytes, 2*bytes)
+		}
+		if os.MkdirAll(filepath.Join(proc, "net"), 0o700) != nil || os.WriteFile(filepath.Join(proc, "net/dev"), []byte(text), 0o600) != nil {
+			t.Fatal("cannot write in", proc)
+		}
+	}
+	write(1e9, 0, 0)
+	k := openKernel(proc)
+	defer k.close()
+	before := k.read()
+	write(1e9, 1000, 1040)
+	after := k.read()
+	if in, out := after[trace.BytesIn]-before[trace.BytesIn], after[trace.BytesOut]-before[trace.BytesOut]; in != 1040 || out != 2080 {
+		t.Errorf("%v bytes in and %v out", in, out)
 	}
 }
 

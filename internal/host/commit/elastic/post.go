@@ -241,7 +241,7 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 			if p.hasLists(c, &n.record) {
 				notice = abridge(notice, cut)
 			}
-			p.cfg.Send(c.host, notice)
+			p.cfg.Post(c.host, notice, changed && (pending || p.place == 0))
 		}
 	}
 }

@@ -118,3 +118,53 @@ func TestNoCommitWaitsForATimerAfterAnOutageOrARelaysDeath(t *testing.T) {
 	w.relays.Stop(siteAt(1), 0)
 	expectPace(3*wan + 4*lan)
 }
+
+// A run that has been replaced may commit only a step that every host had begun when its relays were asked.
+func TestTheCheckAwaitsEveryHostsStartButNotItsVote(t *testing.T) {
+	w := joined(t, 3, 3, 3)
+	first, last := w.at(0, 0), w.at(0, 2)
+	w.each(func(n *node) {
+		if n != last {
+			w.vote(n)
+		}
+	})
+	w.pass(time.Second)
+	if first.round.checking {
+		t.Fatal("the relays were asked before a host of this site had begun")
+	}
+	w.open(last)
+	w.pass(time.Second)
+	w.vote(last)
+	w.pass(lan)
+	if !first.round.parts[0].Voted {
+		t.Error("the site's vote waits for more than its last host's")
+	}
+	w.expect(0, time.Second, 0, 0)
+}
+
+func TestAFirstHostWorksOnlyAtNewsForItsSite(t *testing.T) {
+	const hosts = 400
+	w := joined(t, hosts, 1)
+	w.pass(time.Second)
+	first, ticks := w.at(0, 0), 0
+	first.cfg.Cluster = countingCluster{w.relays, &ticks}
+	for _, n := range w.nodes {
+		w.open(n)
+		w.pass(lan)
+	}
+	w.commitOne()
+	if ticks > hosts/2 {
+		t.Errorf("it wrote its report %d times in one step", ticks)
+	}
+}
+
+// countingCluster counts the times that a member writes a report.
+type countingCluster struct {
+	commit.Cluster
+	count *int
+}
+
+func (c countingCluster) Revisions() (own, newest uint32) {
+	*c.count++
+	return c.Cluster.Revisions()
+}

@@ -17,7 +17,7 @@
 //
 // Steps are numbered, and one is open at a time. A site's first host is its delegate, and casts the site's vote (stepstate.go, label.go).
 // Each step is one decree of Paxos among the delegates (paxos.go). The fast ballot has no leader and can only carry commit:
-// a delegate accepts it once it sees every site's vote, so a commit takes two wide-area delays. An abort goes through
+// a delegate accepts it once it sees every site's vote, so a commit takes two wide-area delays, and no fewer will do (model/shortcuts.pml). An abort goes through
 // a led ballot, so that all hosts give the same reason (fault.go). Nobody is told of a commit before two relays have noted it (notes.go).
 //
 // The ledger (ledger.go) sums up the decided steps. As none commits without every host, a host that lags can read all that
@@ -31,6 +31,7 @@
 // # Messages
 //
 // Hosts talk to their delegate, and delegates to each other. All repeat their whole state, so loss, duplication and reordering need no other care.
+// News that a step waits for goes by two relays (Config.Hasten).
 //
 // # Files
 //

@@ -60,7 +60,6 @@ var hooks = []hook{
 		}
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
-	{file: "host/commit/tally.go", at: "t.opened == len(t.hosts)", before: "(", after: " || plant.On(plant.EarlyCheck))"},
 	{file: "host/collective/batch.go", at: "case some[transport.Deferred]", after: " && !plant.On(plant.LostNotice)"},
 	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
 	{file: "proto/panel/anchor.go", at: "len(marks) != 16", after: " || plant.On(plant.NoAnchor)"},

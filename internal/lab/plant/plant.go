@@ -46,9 +46,8 @@ const (
 	NoCheck      Bug = "no-check"      // a site votes and commits before its relays have said that the run is open
 	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
-	// In a step's own messages.
-	EarlyCheck Bug = "early-check" // a site asks for the run's name though some of its hosts have not begun the step
-	LostNotice Bug = "lost-notice" // a batch is acknowledged though one of its notices has been deferred
+	// LostNotice acknowledges a batch though one of its notices has been deferred.
+	LostNotice Bug = "lost-notice"
 
 	// Where a cluster has one relay.
 	NoAnchor    Bug = "no-anchor"    // no life follows another, so any restart loses the jobs

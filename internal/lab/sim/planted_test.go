@@ -50,6 +50,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.BarePriorities:   "less than a share",
 		plant.BusyStalls:       "less than a share: .*background true",
 		plant.BlindRetries:     "less than a share",
+		plant.LostNotice:       "has not finished the step",
 		plant.StaleView:        "two histories",
 		plant.NoFence:          "two runs",
 		plant.NoAnchor:         "was lost with no cause",

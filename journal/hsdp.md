@@ -108,3 +108,9 @@ at a time took 454 s on that machine, before the threads were changed. The longe
 Twelve ranks at six sites, 40 iterations, ten relays killed and one step aborted: the same weights at every rank, and a loss within 4.8e-7
 of one process's. The model is so small that most of each 0.9 s is waiting. Streaming DiLoCo on the same links, with 30 iterations (1.5 to 2.3 s) between a
 fragment's sync and its use, waited under a millisecond in each of six syncs.
+
+## The run-once client on a GPU
+
+On one H200 with PyTorch 2.11, 18 of the 20 cases of `test_cuda.py` passed on the client of 9915f0c4. They include the race on reused memory, `Elastic`'s snapshot and repeated sum, an overflow under a scaler, and a rank's death.
+`test_penalties` crashed in Gloo in two of its three forms. By the stacks, PyTorch itself was gathering a gradient: that of a plain `sum()` has a stride of 0, and copying it for an uneven shard takes a collective.
+The test now gives a GPU a dense gradient.

@@ -132,6 +132,12 @@ def hsdp():
         accumulates(model, braid.torch.hsdp(model))
 
 
+def total(shard):
+    """The gradient of a plain sum has a stride of 0, and PyTorch gathers an uneven shard to copy such a one. On a GPU
+    that crashes Gloo, or with offloading comes in another order at each rank."""
+    return (shard * 1 if DEVICE == "cuda" else shard).sum()
+
+
 def penalties():
     """Autograd adds to the gradients before their sums set off, or while they travel."""
     init()
@@ -144,7 +150,7 @@ def penalties():
             model.zero_grad()
             for seed in range(3):
                 model.set_requires_gradient_sync(seed > 0 or not holds)
-                terms = [lambda: sum(weight.to_local().sum() for weight in weights).to(DEVICE), lambda seed=seed: loss(model, seed)]
+                terms = [lambda: sum(total(weight.to_local()) for weight in weights).to(DEVICE), lambda seed=seed: loss(model, seed)]
                 sum(term() for term in terms[:: 1 if is_early else -1]).backward()
             for weight in weights:
                 weight.grad.sub_(3)

@@ -208,7 +208,7 @@ func (e *Engine) Tick(now time.Time) {
 
 // Busy reports whether any step has operations under way.
 func (e *Engine) Busy() bool {
-	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return j.step != nil && j.step.busy() })
+	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return (j.step != nil && j.step.busy()) || j.reduction.Adding() })
 }
 
 // AddWork adds what the jobs have yet to send.
@@ -218,6 +218,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		if s := j.step; s != nil && !s.detached {
 			work.Unassigned, work.Outstanding = s.attempt.AddWork(w)
 		}
+		j.reduction.AddSiblingsWork(w)
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {
 			w.AddJob(work)
 		}

@@ -24,6 +24,8 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport
 		return transport.Repeated
 	case !ok || m.View != view || m.Step > next+1:
 		return transport.Refused
+	case !j.reduction.Owns(m.Group):
+		return j.reduction.Add(now, m)
 	case s != nil && s.number == m.Step && s.detached:
 		return transport.Repeated
 	case s != nil && s.number == m.Step && s.attempt.Op(m.Name) != nil:

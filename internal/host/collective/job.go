@@ -356,6 +356,7 @@ func (j *Job) Close() {
 		j.elastic.Replica.Close()
 	}
 	j.dropEarly(func(reduce.Name) bool { return true })
+	j.reduction.StopAdding(func(reduce.Name) bool { return true })
 	e.transfers.Forget(j.id)
 	for _, h := range j.watched {
 		e.transport.Unwatch(h)
@@ -403,7 +404,9 @@ func (j *Job) settle(now time.Time) {
 	if ok && !j.joined {
 		j.joined, j.next = true, j.ledger.FirstStep()
 	}
-	j.dropEarly(func(name reduce.Name) bool { return name.Step < latest.next || name.View != view })
+	over := func(name reduce.Name) bool { return name.Step < latest.next || name.View != view }
+	j.dropEarly(over)
+	j.reduction.StopAdding(func(name reduce.Name) bool { return over(name) || latest.failed })
 	j.Notify()
 }
 

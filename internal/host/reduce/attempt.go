@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Digest is the same at two members only if their results are.
@@ -47,14 +49,19 @@ type Attempt struct {
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
-	missing      int  // the work whose results this host lacks: see Op.work
-	treeless     int  // and that for which it has no trees yet
-	large        bool // it has had more than a tail
+	inside       uint64 // the bytes for siblings, which are in no link's backlog
+	work         int    // of all its operations
+	missing      int    // the work whose results this host lacks: see Op.work
+	treeless     int    // and that for which it has no trees yet
+	large        bool   // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
 	reviewing    int  // tasks that read results
 	lagged       bool // some host of the job's sites has
 	told         telling
+	asking       asking
+
+	adding map[addedOp]*Op // if it is an adder's
 
 	// At a leader.
 	loads      loads
@@ -70,9 +77,13 @@ type Attempt struct {
 
 // Begin returns an attempt with no operations. No two of a job's that send anything may have the same view and step.
 func (j *Job) Begin(now time.Time, view, step uint64, owner Owner) *Attempt {
-	j.latest = &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
-		unacked: map[*outgoing]bool{}, unsent: mesh.NewWork(len(j.host.sender.Hosts()))}
+	j.latest = j.newAttempt(now, view, step, owner)
 	return j.latest
+}
+
+func (j *Job) newAttempt(now time.Time, view, step uint64, owner Owner) *Attempt {
+	return &Attempt{job: j, owner: owner, view: view, step: step, begun: now, now: now, groups: map[uint32]*strand{},
+		unacked: map[*outgoing]bool{}, unsent: mesh.NewWork(len(j.host.sender.Hosts()))}
 }
 
 // Request asks for an operation. Its buffers have passed Spec.Check, and are borrowed until the attempt stops.
@@ -114,6 +125,7 @@ func (a *Attempt) Advance(now time.Time) {
 	}
 	a.now = now
 	a.followCapacity(now)
+	a.askSiblings(now)
 	a.assign(now)
 	a.review(now)
 }
@@ -169,6 +181,9 @@ func (a *Attempt) Stop() {
 func (a *Attempt) Commit() {
 	a.advanceResiduals()
 	a.adoptOpenings()
+	if a.large {
+		a.job.siblings.lastWork = a.work
+	}
 	if !a.surged.IsZero() && !a.lagged {
 		a.job.calmSteps++
 	}
@@ -186,6 +201,14 @@ func (a *Attempt) disagree(now time.Time, m Message, mine string) {
 			m.Index, m.Group, j.host.names[j.sites[m.from]], m.spec, j.host.names[j.sites[j.rank]], mine)})
 }
 
-func (a *Attempt) diverge(now time.Time, rank int, detail string) {
-	a.owner.Failed(now, Fault{Site: a.job.sites[rank], Detail: detail})
+// diverge fails because of a check. An adder may have voted, or not yet begun the step. So it leaves that to its member, which still lacks the result.
+func (o *Op) diverge(now time.Time, rank int, detail string) {
+	a := o.attempt
+	if o.adding == nil {
+		a.owner.Failed(now, Fault{Site: a.job.sites[rank], Detail: detail})
+		return
+	}
+	m := o.message(kindFault, 0)
+	m.Body = wire.AppendText([]byte{byte(rank)}, detail)
+	a.send(now, a.job.rank, m, transport.Message{Class: wire.Control})
 }

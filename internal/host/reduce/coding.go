@@ -2,9 +2,11 @@ package reduce
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // leastRounded is the smallest operation that a lossy codec rounds. Anything less is
@@ -66,17 +68,15 @@ func (j *Job) travelling(bytes int) int {
 // damaged aborts the step because a check has failed at this host. The site named is
 // the one that sent the chunk at fault, or this one. A chunk that was sound on leaving its
 // sender may still have been damaged here, so the reason names both.
-func (o *Op) damaged(now time.Time, rank, slice int, err error) {
+func (o *Op) damaged(now time.Time, from mesh.Host, slice int, err error) {
 	j := o.attempt.job
-	host := func(rank int) string {
-		h := j.placement.Host(o.name.Group, rank)
-		return fmt.Sprintf("%s/%d", j.host.names[h.Site], h.ID)
-	}
-	where := "at host " + host(j.rank)
-	if rank != j.rank {
-		where = fmt.Sprintf("from host %s to %s", host(rank), host(j.rank))
+	name := func(h mesh.Host) string { return fmt.Sprintf("%s/%d", j.host.names[h.Site], h.ID) }
+	self := j.host.sender.Self()
+	where := "at host " + name(self)
+	if from != self {
+		where = fmt.Sprintf("from host %s to %s", name(from), name(self))
 	}
 	o.attempt.spoilt = true
-	o.attempt.diverge(now, rank, fmt.Sprintf("the check of the sum failed %s: %v (slice %d of operation %d of group %d)",
+	o.diverge(now, slices.Index(j.sites, from.Site), fmt.Sprintf("the check of the sum failed %s: %v (slice %d of operation %d of group %d)",
 		where, err, slice, o.name.Index, o.name.Group))
 }

@@ -8,6 +8,7 @@
 // members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
 //
 // Each host measures what it can carry (meter.go) and tells its groups (capacity.go). Leaders fit their trees to that (fit.go).
+// Where one has no time to add and forward, they name a sibling with room (siblings.go), which does so in its place (adder.go).
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
 // only decided how (coding.go, overload.go, feedback.go), and results are hashed once
@@ -51,6 +52,8 @@ type Host struct {
 	Clock func() time.Time
 	// Processors returns how many tasks can run at once.
 	Processors func() int
+	// DrawAdder, if set, names the adder of each rank of each slice that this host leads, whatever the hosts' loads. It is for the simulator.
+	DrawAdder func() uint8
 
 	sender  Sender
 	access  *access.Client  // for the table and the plan

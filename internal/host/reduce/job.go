@@ -35,7 +35,8 @@ type Job struct {
 	id   uint64
 	cfg  Config
 
-	latest    *Attempt // until it stops
+	latest    *Attempt   // until it stops
+	adding    []*Attempt // for siblings: see adder.go
 	placement mesh.Placement
 	sites     []mesh.Site // by rank
 	set       mesh.SiteSet
@@ -48,6 +49,8 @@ type Job struct {
 	calmSteps  int                    // see slowStart
 	limitSeen  time.Time              // when any host was last known to have met its limit
 	turn       int                    // the root of the next slice of a ring
+
+	siblings siblings
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
@@ -72,6 +75,8 @@ func (j *Job) SetMembers(p mesh.Placement, weights []int) {
 	if j.latest != nil {
 		j.latest.Stop()
 	}
+	j.StopAdding(func(Name) bool { return true })
+	j.siblings = siblings{}
 	j.placement, j.sites = p, p.Sites()
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.host.sender.Self().Site)
 	j.weights = newWeights(weights, len(j.sites))
@@ -92,14 +97,39 @@ func (j *Job) ExpectGroups(count int) { j.mostGroups = max(j.mostGroups, count) 
 // NotePlan looks for a live controller, whose routes are used from then on.
 func (j *Job) NotePlan(now time.Time) { j.planned = j.planned || j.host.access.Plan.Live(now) }
 
-// Admit reports whether a message is between two members of its group, and if so readies it for Op.Deliver.
+// Admit reports whether a message is between two hosts that have a part in its group, and if so readies it for Op.Deliver or Job.Add.
 func (j *Job) Admit(now time.Time, from mesh.Host, m *Message) bool {
-	m.from = slices.Index(j.sites, from.Site)
-	if m.from < 0 || m.from == j.rank || from != j.placement.Host(m.Group, m.from) || j.host.sender.Self() != j.placement.Host(m.Group, j.rank) {
+	m.sender, m.from = from, slices.Index(j.sites, from.Site)
+	if m.from < 0 || !j.mayPass(m) {
 		return false
 	}
 	if m.overloaded {
 		j.spareUntil(now.Add(rawHold))
 	}
+	if m.Kind == kindRoom || m.Kind == kindSiblings {
+		return j.hearSiblings(now, m)
+	}
 	return m.Kind != kindCapacity || j.hearCapacity(now, from, m)
+}
+
+// Owns reports whether this host is its site's member of a group.
+func (j *Job) Owns(group uint32) bool { return j.host.sender.Self() == j.placement.Host(group, j.rank) }
+
+// mayPass reports whether a message's kind is one that its sender has for this host.
+func (j *Job) mayPass(m *Message) bool {
+	fromMember, toMember, local := m.sender == j.placement.Host(m.Group, m.from), j.Owns(m.Group), m.from == j.rank
+	if !fromMember && !slices.Contains(j.placement.Hosts[m.from], m.sender) {
+		return false
+	}
+	switch m.Kind {
+	case kindPartial:
+		return !local
+	case kindResult:
+		return !local || (toMember && !fromMember)
+	case kindInput, kindAskRoom:
+		return local && fromMember && !toMember
+	case kindFault, kindRoom:
+		return local && toMember && !fromMember
+	}
+	return !local && fromMember && toMember
 }

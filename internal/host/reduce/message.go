@@ -16,6 +16,12 @@ const (
 	KindHeard               // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
 	kindOpening             // leader to member: how to begin the group's next step. See opening.go
 	kindCapacity            // member to member: a serial, the bytes a second that my host can carry, and whether that is its limit. See capacity.go
+	kindInput               // member to its adder: my input, to be added at my rank. See adder.go
+	kindFault               // adder to its member: the rank to blame, and which check has failed
+	kindAskRoom             // member to sibling: how much could you add for me? See siblings.go
+	kindRoom                // the answer
+	kindSiblings            // member to leader: a serial, and what my siblings have answered
+	kinds
 
 	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46
@@ -41,8 +47,12 @@ type Message struct {
 	overloaded bool         // the sender is, or has heard as a leader that a member is: see overload.go
 	Body       []byte       // of a partial sum or a result: a chunk of package codec
 
-	from  int         // rank; not on the wire
-	Frame *wire.Frame // that holds Body
+	// These are not in the head.
+	sender mesh.Host
+	from   int         // its rank
+	adder  uint8       // of the rank that it is sent to, as in schedule.Trees
+	brief  []byte      // goes before the body of a chunk for an adder
+	Frame  *wire.Frame // that holds Body
 }
 
 // AppendHead encodes all but the body.
@@ -68,6 +78,6 @@ func Decode(payload []byte) (Message, error) {
 		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.Body = r.Rest()
-	r.Require(m.Kind >= kindBegun && m.Kind <= kindCapacity && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.Kind >= kindBegun && m.Kind < kinds && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -34,6 +34,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 	toll, hosts := j.toll(sl), o.attempt.column(now, o.name.Group)
 	// A host that is busy passes on only what it was given. One that is spent may have been given that before it was known.
 	busy, spent := hosts.full(float64(n-1)), hosts.full(leafLoad)
+	busy, spent = busy&^o.relieved(sl), spent&^o.relieved(sl)
 	if math.IsInf(toll, 1) {
 		spent = 0
 	}

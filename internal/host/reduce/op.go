@@ -34,6 +34,8 @@ type Op struct {
 	complete bool
 	heard    mesh.SiteSet // the sites that have sent anything for it
 
+	adding map[int]*slice // in place of slices, at an adder
+
 	// At the leader.
 	begun mesh.SiteSet // the ranks known to have it
 	ready time.Time    // since when all of them are
@@ -66,6 +68,7 @@ func (o *Op) Start(now time.Time) {
 	}
 	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	a.noteSurge(now)
+	a.work += o.spec.work(o.spec.Size)
 	o.open(now)
 	if j.rank == 0 {
 		a.lead(now, o)
@@ -80,6 +83,14 @@ func (o *Op) standsFor(size int) int {
 		size *= len(o.attempt.job.sites)
 	}
 	return o.spec.work(size)
+}
+
+// slice returns one by its number. An adder has only those that it has been sent.
+func (o *Op) slice(i int) *slice {
+	if o.adding != nil {
+		return o.adding[i]
+	}
+	return &o.slices[i]
 }
 
 func (o *Op) message(kind uint8, slice int) Message {
@@ -100,14 +111,19 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return transport.Invalid
 	}
 	from := o.attempt.job.sites[m.from]
+	if t := o.slices[m.slice].trees; m.from == o.attempt.job.rank && t != nil { // its adder was waiting for that site
+		from = o.attempt.job.sites[t.Spread[m.from]]
+	}
 	o.heard = o.heard.With(from)
 	o.attempt.owner.Arrived(now, from, len(m.Body), m.Kind == kindBegun)
 	switch m.Kind {
 	case kindBegun:
 		o.begunBy(now, m.from)
 		return transport.Used
-	case kindCapacity: // Admit has taken it
+	case kindCapacity, kindRoom, kindSiblings: // Admit has taken it
 		return transport.Used
+	case kindFault:
+		return o.takeFault(now, m)
 	case kindOpening:
 		return o.takeOpening(m)
 	case kindAssign:
@@ -120,8 +136,7 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 // broken aborts the step because members have not done the same thing with a
 // slice. That takes a bug; a visible failure is better than a wrong sum.
 func (o *Op) broken(now time.Time, rank, slice int, what string) {
-	o.attempt.diverge(now, rank,
-		fmt.Sprintf("slice %d of operation %d of group %d: %s", slice, o.name.Index, o.name.Group, what))
+	o.diverge(now, rank, fmt.Sprintf("slice %d of operation %d of group %d: %s", slice, o.name.Index, o.name.Group, what))
 }
 
 func addHash(d *Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.Hi }
@@ -154,5 +169,8 @@ func (o *Op) stop() {
 	for i := range o.slices {
 		o.slices[i].release()
 	}
-	o.slices, o.src, o.input = nil, nil, nil
+	for _, sl := range o.adding {
+		sl.release()
+	}
+	o.slices, o.adding, o.src, o.input = nil, nil, nil, nil
 }

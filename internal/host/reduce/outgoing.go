@@ -43,12 +43,12 @@ func (a *Attempt) send(now time.Time, rank int, m Message, how transport.Message
 func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, how transport.Message) *outgoing {
 	out := &outgoing{Message: how, attempt: a}
 	a.unacked[out], m.Job, m.overloaded = true, a.job.id, a.job.saysOverloaded(now)
-	out.To, out.Type, out.Owner = a.job.placement.Host(m.Group, rank), transport.TypeCollective, out
+	out.To, out.Type, out.Owner = a.job.sibling(m.Group, rank, m.adder), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
 		out.Topic, out.Flow, out.Edges = m.topic(), m.Job, a.job.scheduler
 	}
-	head := m.AppendHead(out.head[:0])
+	head := append(m.AppendHead(out.head[:0]), m.brief...)
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)
 	a.owner.Sent(out.size)
 	a.job.host.sender.Send(now, &out.Message)
@@ -81,6 +81,9 @@ func (a *Attempt) sendChunk(now time.Time, rank int, m Message, p *parcel, how t
 
 // backlog returns the count of unsent bytes for a site and a mode.
 func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
+	if site == a.job.host.sender.Self().Site {
+		return &a.inside
+	}
 	if mode == transport.Planned && a.job.host.sender.Multipath() {
 		return &a.unsent.To[site].Routed
 	}

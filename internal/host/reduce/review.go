@@ -89,7 +89,7 @@ func (t *Task) reviewed(now time.Time) {
 	a := t.op.attempt
 	a.reviewing--
 	if len(t.review) > 0 {
-		t.review[0].op.damaged(now, a.job.rank, t.review[0].slice, errChanged)
+		t.review[0].op.damaged(now, a.job.host.sender.Self(), t.review[0].slice, errChanged)
 	}
 }
 

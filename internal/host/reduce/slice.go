@@ -33,16 +33,22 @@ type slice struct {
 
 func (sl *slice) isFor(rank int) bool { return sl.only == 0 || sl.only.Has(mesh.Site(rank)) }
 
+// holds reports whether a rank's slot is full.
+func (sl *slice) holds(rank int) bool { return sl.partials != nil && sl.partials[rank].frame != nil }
+
 // arrival is a chunk that has come.
 type arrival struct {
-	from  int
-	trees uint32
-	ranks mesh.SiteSet
-	body  []byte
-	frame *wire.Frame
+	sender mesh.Host
+	from   int
+	trees  uint32
+	ranks  mesh.SiteSet
+	body   []byte
+	frame  *wire.Frame
 }
 
-func (m *Message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.Body, m.Frame} }
+func (m *Message) arrival() arrival {
+	return arrival{m.sender, m.from, m.trees, m.ranks, m.Body, m.Frame}
+}
 
 func (sl *slice) release() {
 	for _, in := range sl.partials {
@@ -65,7 +71,7 @@ const unreadyWeight = 0.6
 
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
 func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {
-	sl := &o.slices[m.slice]
+	sl := o.slice(int(m.slice))
 	switch {
 	case len(m.Body) > codec.MaxHead+sl.size, m.Kind == kindPartial && !o.spec.reduces(),
 		m.Kind == kindResult && !(o.spec.spreads() && sl.isFor(o.attempt.job.rank)):
@@ -74,7 +80,7 @@ func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {
 		return transport.Repeated
 	case m.Kind == kindResult:
 		sl.result = new(m.arrival())
-	case sl.summed || (sl.partials != nil && sl.partials[m.from].frame != nil):
+	case sl.summed || sl.holds(m.from):
 		return transport.Repeated
 	default:
 		if sl.partials == nil {
@@ -126,6 +132,13 @@ func (o *Op) result(i int) (offset int, result []byte) {
 	return offset, o.dst[offset:][:sl.size]
 }
 
+// giveDst says where a task is to put a slice's result.
+func (o *Op) giveDst(t *Task, i int) {
+	if o.adding == nil {
+		_, t.dst = o.result(i)
+	}
+}
+
 // originate spreads a slice of this member's own input.
 func (o *Op) originate(now time.Time, i int) {
 	sl, t := &o.slices[i], o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
@@ -139,7 +152,7 @@ func (o *Op) originate(now time.Time, i int) {
 
 // advance does whatever a slice now has the parts for.
 func (o *Op) advance(now time.Time, i int) {
-	sl := &o.slices[i]
+	sl := o.slice(i)
 	if sl.trees == nil {
 		return
 	}
@@ -154,7 +167,7 @@ func (o *Op) advance(now time.Time, i int) {
 
 // takeResult has a result decoded into dst and passed on. It takes over the frame.
 func (o *Op) takeResult(now time.Time, i int, in *arrival) {
-	j, sl := o.attempt.job, &o.slices[i]
+	j, sl := o.attempt.job, o.slice(i)
 	strangers := in.ranks &^ sl.onward
 	if in.trees != sl.trees.Hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
 		o.broken(now, in.from, i, "a result came by another tree")
@@ -163,7 +176,7 @@ func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 	}
 	sl.finished, sl.onward = true, in.ranks
 	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
-	_, t.dst = o.result(i)
+	o.giveDst(t, i)
 	t.inputs = append(t.inputs, *in)
 	t.queue()
 }
@@ -171,10 +184,14 @@ func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 // sum has this member's input added to its children's, once they have all come. The
 // order is always that of the ranks, whatever the order of arrival.
 func (o *Op) sum(now time.Time, i int) {
-	j, sl := o.attempt.job, &o.slices[i]
+	j, sl := o.attempt.job, o.slice(i)
+	if o.adding == nil && o.addsElsewhere(sl) {
+		o.handOver(now, i)
+		return
+	}
 	var room [mesh.MaxSites]int
 	children, ranks, ready := o.children(now, i, room[:0])
-	if !ready {
+	if !ready || (o.adding != nil && !sl.holds(j.rank)) {
 		return
 	}
 	sl.summed = true
@@ -185,7 +202,6 @@ func (o *Op) sum(now time.Time, i int) {
 	}
 	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
 	t.ranks = ranks
-	t.read(sl.offset, sl.size)
 	t.residual, t.nextResidual = o.residual.of(i)
 	for _, child := range children {
 		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
@@ -193,8 +209,13 @@ func (o *Op) sum(now time.Time, i int) {
 			t.sum.OwnAt++
 		}
 	}
-	sl.partials = nil
 	o.weigh(t, atRoot)
+	if o.adding != nil {
+		t.inputs, t.sum.Shift = append(t.inputs, sl.partials[j.rank]), o.shift
+	} else {
+		t.read(sl.offset, sl.size)
+	}
+	sl.partials = nil
 	if atRoot {
 		o.makeTotal(t, i)
 	}
@@ -203,8 +224,8 @@ func (o *Op) sum(now time.Time, i int) {
 
 // makeTotal has a slice's last sum divided into dst.
 func (o *Op) makeTotal(t *Task, i int) {
-	o.slices[i].finished = true
-	_, t.dst = o.result(i)
+	o.slice(i).finished = true
+	o.giveDst(t, i)
 	t.run, t.divisor = (*Task).addToKeep, 1
 	if o.spec.spreads() && !o.addedEverywhere() {
 		t.run = (*Task).addTotal
@@ -217,11 +238,11 @@ func (o *Op) makeTotal(t *Task, i int) {
 // children appends this member's children in a slice's tree, if all their partial
 // sums have come, and returns whose inputs the sum will then hold.
 func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
-	j, sl := o.attempt.job, &o.slices[i]
+	j, sl := o.attempt.job, o.slice(i)
 	ranks = mesh.SetOf(mesh.Site(j.rank))
 	for rank := range j.sites {
 		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
-		if sl.partials == nil || sl.partials[rank].frame == nil {
+		if rank == j.rank || !sl.holds(rank) {
 			if child {
 				return nil, 0, false
 			}
@@ -242,21 +263,27 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 	if o.spec.spreads() && !o.addedEverywhere() {
 		o.passOn(now, i, out)
 	}
-	if o.slices[i].isFor(o.attempt.job.rank) {
+	if o.adding != nil {
+		o.handBack(now, i, out)
+	} else if o.slices[i].isFor(o.attempt.job.rank) {
 		o.recordResult(now, i, out.Hash)
 	}
 }
 
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
-	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
+	a, j, sl := o.attempt, o.attempt.job, o.slice(i)
 	j.shrinkage.note(sl.size, out.size())
-	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
+	onward := o.divide(now, sl)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
 		}
 		if onward[rank] != 0 {
+			down := o.chunk(kindResult, i)
 			down.ranks = onward[rank]
+			if down.ranks.Len() > 1 {
+				o.toAdder(now, &down, rank)
+			}
 			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
 			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
@@ -269,7 +296,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 
 func (o *Op) chunk(kind uint8, i int) Message {
 	m := o.message(kind, i)
-	m.trees = o.slices[i].trees.Hash
+	m.trees = o.slice(i).trees.Hash
 	return m
 }
 

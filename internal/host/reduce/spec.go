@@ -166,17 +166,21 @@ func turnsOf(slices []slice) (turns []int) {
 // anyRoot marks a slice that may be rooted wherever suits the links.
 const anyRoot = -1
 
+// evenSize returns that of each slice of so many bytes, but for the last.
+func evenSize(bytes, most int) int {
+	// A lossy codec's blocks then lie where they would if the tensor were not cut.
+	align := greatestCommonDivisor(most, 4*quantize.BlockLen)
+	count := max((bytes+most-1)/most, 1)
+	return ((bytes+count-1)/count + align - 1) / align * align
+}
+
 // cut returns an operation's slices. Offsets are into the input if the
 // operation adds, and otherwise into the result. Each member's part has at
 // least one slice, even if empty, so that no operation ends without its peers.
 func (s Spec) cut(ranks, sliceSize int) []slice {
 	var all []slice
-	// A lossy codec's blocks then lie where they would if the tensor were not cut.
-	align := greatestCommonDivisor(sliceSize, 4*quantize.BlockLen)
 	add := func(root, from, to int) (added []slice) {
-		first := len(all)
-		count := max((to-from+sliceSize-1)/sliceSize, 1)
-		size := ((to-from+count-1)/count + align - 1) / align * align
+		first, size := len(all), evenSize(to-from, sliceSize)
 		for at := from; at < to || at == from; at += max(size, 1) {
 			all = append(all, slice{owner: root, offset: at, source: at - from, size: min(size, to-at)})
 		}

@@ -37,6 +37,7 @@ type Task struct {
 	inputs  []arrival    // the task owns their frames
 	ranks   mesh.SiteSet // whose inputs a sum holds
 	review  []finished
+	borrows int // at an adder, which has no src and no dst: the slice's size
 
 	residual, nextResidual *carried // nil without error feedback
 
@@ -74,6 +75,10 @@ func (t *Task) Run(w *codec.Worker) {
 		if t.clock != nil {
 			defer func(began time.Time) { t.took = t.clock().Sub(began) }(t.clock())
 		}
+		if t.borrows > 0 {
+			t.runForSibling(w)
+			return
+		}
 		t.run(t, w)
 		t.checkInput()
 	})
@@ -99,6 +104,9 @@ func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), fin
 	t := o.newTask(run, finish)
 	t.sum.Slice, t.clock = o.coding(now, i), o.attempt.job.host.Clock
 	t.made = now
+	if o.adding != nil {
+		t.borrows = o.adding[i].size
+	}
 	return t
 }
 
@@ -214,12 +222,12 @@ func (t *Task) total(w *codec.Worker, room []byte) {
 // sendOn sends a slice's chunk up or down its tree, unless a check has failed.
 func (t *Task) sendOn(now time.Time) {
 	o, i := t.op, t.sum.Number
-	j, sl := o.attempt.job, &o.slices[i]
+	j, sl := o.attempt.job, o.slice(i)
 	switch {
 	case t.err != nil && t.culprit == codec.Here:
-		o.damaged(now, j.rank, i, t.err)
+		o.damaged(now, j.host.sender.Self(), i, t.err)
 	case t.err != nil:
-		o.damaged(now, t.inputs[t.culprit].from, i, t.err)
+		o.damaged(now, t.inputs[t.culprit].sender, i, t.err)
 	case t.ranks == 0 || sl.trees.Root == j.rank:
 		o.spread(now, i, &t.out)
 	default:
@@ -227,6 +235,7 @@ func (t *Task) sendOn(now time.Time) {
 		up := o.chunk(kindPartial, i)
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
+		o.toAdder(now, &up, parent)
 		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
 		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
 		if o.onlyFeeds() {
@@ -239,7 +248,7 @@ func (t *Task) sendOn(now time.Time) {
 func (t *Task) sendToAll(now time.Time) {
 	o, i := t.op, t.sum.Number
 	if t.err != nil {
-		o.damaged(now, o.attempt.job.rank, i, t.err)
+		o.damaged(now, o.attempt.job.host.sender.Self(), i, t.err)
 		return
 	}
 	j, sl, up := o.attempt.job, &o.slices[i], o.chunk(kindPartial, i)

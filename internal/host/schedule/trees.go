@@ -13,14 +13,22 @@ import (
 type Trees struct {
 	Root           int
 	Reduce, Spread []mesh.Site // each rank's parent
-	Hash           uint32
+	// Adders is empty, or says for each rank which sibling adds and forwards in place of the group's own
+	// host: so many places after that one among its site's hosts, counting round. 0 is none.
+	Adders []uint8
+	Hash   uint32
 }
 
 func newTrees(root int, reduce, spread []mesh.Site) *Trees {
-	t := &Trees{Root: root, Reduce: reduce, Spread: spread}
-	var room [2*mesh.MaxSites + 3]byte
+	return Trees{Root: root, Reduce: reduce, Spread: spread}.WithAdders(nil)
+}
+
+// WithAdders returns the same trees with other adders, and keeps the list.
+func (t Trees) WithAdders(adders []uint8) *Trees {
+	var room [3*mesh.MaxSites + 4]byte
+	t.Adders = adders
 	t.Hash = uint32(xxh3.Hash(t.Append(room[:0])))
-	return t
+	return &t
 }
 
 // TreesOf keeps two lists of parents, each of which must span every rank from the root.
@@ -28,18 +36,32 @@ func TreesOf(root int, reduce, spread []mesh.Site) *Trees { return newTrees(root
 
 // Append encodes t for ReadTrees.
 func (t *Trees) Append(b []byte) []byte {
-	return wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
+	b = wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
+	return append(append(b, byte(len(t.Adders))), t.Adders...)
 }
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
 func ReadTrees(r *wire.Reader, ranks int) *Trees {
-	root, reduce, spread := mesh.Site(r.U8()), r.Sites(), r.Sites()
-	r.Require(len(reduce) == ranks && len(spread) == ranks &&
+	root, reduce, spread, adders := mesh.Site(r.U8()), r.Sites(), r.Sites(), r.Bytes(int(r.U8()))
+	r.Require(len(reduce) == ranks && len(spread) == ranks && (len(adders) == 0 || len(adders) == ranks) &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {
 		return nil
 	}
-	return newTrees(int(root), reduce, spread)
+	return Trees{Root: int(root), Reduce: reduce, Spread: spread}.WithAdders(append([]uint8(nil), adders...))
+}
+
+// Children returns how many ranks send their sums to one, and how many are to get the result from it.
+func (t *Trees) Children(rank int) (up, down int) {
+	for child := range t.Reduce {
+		if child != t.Root && int(t.Reduce[child]) == rank {
+			up++
+		}
+		if t.SpreadsTo(rank, child) {
+			down++
+		}
+	}
+	return up, down
 }
 
 // SpreadsTo reports whether one rank is to pass the result to another.

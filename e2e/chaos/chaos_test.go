@@ -95,6 +95,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{plant.DoubleAdd, 3, 0, 1, []check.Promise{check.ExactResults}},
 		{plant.LostChunk, 3, 0, 1, []check.Promise{check.ExactStreams}},
 		{plant.StaleChunk, 3, 0, 3, []check.Promise{check.ExactResults}},
+		{plant.SiblingDrops, 4, 0, 1, []check.Promise{check.ExactResults}},
 		{plant.NoQuorum, 3, 0, 10, []check.Promise{check.OneOutcome}},
 		{plant.TwoMemberships, 3, 0, 10, []check.Promise{check.OneMembership, check.OneOutcome}},
 		// A site leaves after five commits, with its input in every sum. No fault may keep the others from voting first.

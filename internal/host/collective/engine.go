@@ -208,7 +208,12 @@ func (e *Engine) Tick(now time.Time) {
 
 // Busy reports whether any step has operations under way.
 func (e *Engine) Busy() bool {
-	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return (j.step != nil && j.step.busy()) || j.reduction.Adding() })
+	return e.Adding() || slices.ContainsFunc(e.jobs, func(j *Job) bool { return j.step != nil && j.step.busy() })
+}
+
+// Adding reports whether another host still lacks something that this one has made for a sibling.
+func (e *Engine) Adding() bool {
+	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return j.reduction.Adding() })
 }
 
 // AddWork adds what the jobs have yet to send.

@@ -52,7 +52,7 @@ type Host struct {
 	Clock func() time.Time
 	// Processors returns how many tasks can run at once.
 	Processors func() int
-	// DrawAdder, if set, names the adder of each rank of each slice that this host leads, whatever the hosts' loads. It is for the simulator.
+	// DrawAdder, if set, names the adder of each rank of each slice that this host leads, whatever the hosts' loads. It is for the simulator and chaos.
 	DrawAdder func() uint8
 
 	sender  Sender

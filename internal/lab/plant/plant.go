@@ -20,6 +20,11 @@ const (
 	WrongTree    Bug = "wrong-tree"     // members disagree on a slice's tree
 	LostUnvoted  Bug = "lost-unvoted"   // the job is lost when most first hosts restart, though a survivor had not voted
 
+	// At a sibling that adds for another host.
+	SiblingDrops   Bug = "sibling-drops"    // it leaves out a term, and says that it is in
+	SiblingDoubles Bug = "sibling-doubles"  // it adds a term twice
+	SiblingBitFlip Bug = "sibling-bit-flip" // the member's input changes in its memory, which the check of the sum must find
+
 	// In elastic jobs.
 	TwoMemberships Bug = "two-memberships"  // a site leaves out those it cannot hear, with no majority
 	ExcludedInput  Bug = "excluded-input"   // a result is kept though one of its sites has been left out

@@ -461,6 +461,9 @@ func runElastic(seed uint64, log io.Writer, drawGrace func(*elasticJob, *rand.Ra
 		return w.play(length)
 	}
 	w.randomFaults(length)
+	if w.adders {
+		strikeAdders(w, length)
+	}
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
 	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	for range oneOf(w.rand, 1, 2, 4) {

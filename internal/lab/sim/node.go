@@ -137,6 +137,9 @@ func (p *process) startHost(relays []uint8) {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)
 	}
+	if w.adders {
+		core.Collectives.DrawAdder = func() uint8 { return oneOf[uint8](w.rand, 0, 1, 1, 2) }
+	}
 	core.OnReplaced(func(time.Time) { // as the root package does, it leaves its relays
 		if w.passesForOlder(p) {
 			w.after(time.Second, func() { w.start(p.machine) })

@@ -34,6 +34,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.UncheckedBitFlip: "are not those written|committed a wrong result",
 		plant.NoQuorum:         "did not hold its results|Committed:true.* but .*Committed:false|Committed:false.* but .*Committed:true",
 		plant.WrongTree:        "aborted .* for no reason.*another tree",
+		plant.SiblingDrops:     "committed a wrong result",
+		plant.SiblingDoubles:   "committed a wrong result",
+		plant.SiblingBitFlip:   "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.TwoMemberships:   "two memberships",
 		plant.ExcludedInput:    "committed a wrong result at .* among",
 		plant.StaleInput:       "committed a wrong result at .* among",
@@ -97,6 +100,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestElasticSeeds"}
 	case plant.StaleView, plant.NoFence, plant.NoCheck:
 		return []string{"TestLaunchSeeds"}
+	case plant.SiblingDrops, plant.SiblingDoubles, plant.SiblingBitFlip:
+		return []string{"TestAdderSeeds", "TestElasticAdderSeeds"}
 	case plant.NoAnchor:
 		return []string{"TestOnlyRelaySeeds"}
 	case plant.AnyDisk, plant.StaleAnchor:

@@ -76,6 +76,9 @@ func run(seed uint64, cfg config, log io.Writer) (Result, error) {
 	if w.stolen {
 		w.randomSteal(length)
 	}
+	if w.adders {
+		strikeAdders(w, length)
+	}
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
 	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)

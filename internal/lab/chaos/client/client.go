@@ -1,5 +1,5 @@
 // Package client is a chaos run's training host. It uses Braid's public API
-// alone, keeps it as busy as it can, and records all that it sends and gets
+// alone (but see adders.go), keeps it as busy as it can, and records all that it sends and gets
 // back. It judges nothing.
 package client
 

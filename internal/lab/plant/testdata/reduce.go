@@ -21,3 +21,16 @@ func (o *Op) plantStale(m *Message) {
 		}
 	}
 }
+
+// plantAtSibling has the planted bugs of a host that adds for another.
+func (t *Task) plantAtSibling() {
+	switch s := &t.sum; {
+	case plant.On(plant.SiblingDrops):
+		s.Partials = s.Partials[1:]
+		s.OwnAt = min(s.OwnAt, len(s.Partials))
+	case plant.On(plant.SiblingDoubles):
+		s.Partials = append(s.Partials, s.Partials[0])
+	case plant.On(plant.SiblingBitFlip):
+		s.Own[0] ^= 1
+	}
+}

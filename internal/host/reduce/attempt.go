@@ -60,6 +60,7 @@ type Attempt struct {
 	lagged       bool // some host of the job's sites has
 	told         telling
 	asking       asking
+	handing      handing
 
 	adding map[addedOp]*Op // if it is an adder's
 
@@ -165,7 +166,7 @@ func (a *Attempt) Stop() {
 	if a.job.latest == a {
 		a.job.latest = nil
 	}
-	a.waiting, a.unreviewed, a.earlyReviews = nil, nil, nil
+	a.waiting, a.unreviewed, a.earlyReviews, a.handing = nil, nil, nil, handing{}
 	a.lease.End()
 	a.job.host.tasks.dropEnded()
 	for out := range a.unacked { // in any order

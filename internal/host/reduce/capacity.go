@@ -134,7 +134,7 @@ type column struct {
 	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
 	pace      float64                // and with theirs
 	straggles bool                   // the slowest sets the pace, and the rest have time to spare
-	lent      *lending               // by siblings, and counted in rates; nil if they lend nothing
+	lending                          // see adders.go
 }
 
 func (a *Attempt) column(now time.Time, group uint32) column {
@@ -165,7 +165,7 @@ func (a *Attempt) column(now time.Time, group uint32) column {
 	rate, _ := j.scheduler.Pace(now)
 	c.share = a.partOfSite(now)
 	c.linkPace = max(c.share*rate, 1)
-	all += j.lendRoom(now, group, &c)
+	all += j.lendRoom(now, group, &c, all)
 	// Each host passes every slice once each way, and all together 2(n-1) times.
 	together := all / float64(2*(n-1))
 	c.pace = min(c.linkPace, c.slowest, together)

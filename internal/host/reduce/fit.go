@@ -35,7 +35,7 @@ type loads struct {
 	hosts map[mesh.Host]*[2]float64 // by way
 	links []float64                 // by pair of ranks
 	sites [mesh.MaxSites][2]float64 // by rank and way
-	split split                     // see siblings.go
+	split split                     // see adders.go
 }
 
 // groupLoads is loads, for the hosts of one group.

@@ -8,7 +8,7 @@
 // members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
 //
 // Each host measures what it can carry (meter.go) and tells its groups (capacity.go). Leaders fit their trees to that (fit.go).
-// Where one has no time to add and forward, they name a sibling with room (siblings.go), which does so in its place (adder.go).
+// Where one has no time to add and forward, they name a sibling with room (siblings.go, adders.go), which does so in its place (adding.go, handing.go).
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
 // only decided how (coding.go, overload.go, feedback.go), and results are hashed once

@@ -36,7 +36,7 @@ type Job struct {
 	cfg  Config
 
 	latest    *Attempt   // until it stops
-	adding    []*Attempt // for siblings: see adder.go
+	adding    []*Attempt // for siblings: see adding.go
 	placement mesh.Placement
 	sites     []mesh.Site // by rank
 	set       mesh.SiteSet

@@ -16,7 +16,7 @@ const (
 	KindHeard               // from a closed job: have you heard the outcomes before this step? Package collective sends and reads it
 	kindOpening             // leader to member: how to begin the group's next step. See opening.go
 	kindCapacity            // member to member: a serial, the bytes a second that my host can carry, and whether that is its limit. See capacity.go
-	kindInput               // member to its adder: my input, to be added at my rank. See adder.go
+	kindInput               // member to its adder: my input, to be added at my rank. See adding.go
 	kindFault               // adder to its member: the rank to blame, and which check has failed
 	kindAskRoom             // member to sibling: how much could you add for me? See siblings.go
 	kindRoom                // the answer

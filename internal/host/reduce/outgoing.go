@@ -32,6 +32,9 @@ type outgoing struct {
 	head    [headSize + codec.MaxHead]byte
 	size    int // of its chunk
 	work    int // that it counts for in the step's unheard
+
+	handed, own bool // it is this member's input: for its adder, or for its parent. See handing.go
+	after       int  // the bytes of the second kind that go before one of the first
 }
 
 // send sends m to a rank of its group.
@@ -51,7 +54,17 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	head := append(m.AppendHead(out.head[:0]), m.brief...)
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)
 	a.owner.Sent(out.size)
-	a.job.host.sender.Send(now, &out.Message)
+	out.handed, out.own = m.Kind == kindInput, m.Kind == kindPartial && m.ranks.Len() == 1
+	if out.own {
+		a.handing.queued += out.size
+	}
+	if out.handed {
+		out.after = a.handing.queued
+		a.handing.waiting.Push(out)
+		a.handOn(now)
+	} else {
+		a.job.host.sender.Send(now, &out.Message)
+	}
 	return out
 }
 
@@ -91,11 +104,15 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 }
 
 // Sending implements transport.Owner.
-func (out *outgoing) Sending(time.Time) {
+func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = a.atTail()
 		a.job.chunks++
+	}
+	if a := out.attempt; out.own {
+		a.handing.left += out.size
+		a.handOn(now)
 	}
 }
 
@@ -107,6 +124,10 @@ func (out *outgoing) Acked(now time.Time) {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}
 	out.release()
+	if out.handed {
+		a.handing.unacked -= out.size
+		a.handOn(now)
+	}
 }
 
 func (out *outgoing) release() {

@@ -5,25 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A host that has met its limit asks a few siblings what they have to do and can carry, and tells its leaders. A leader counts the room that
-// they have left as that host's, when it fits trees. It then names one as the adder of each slice that the host itself has no time for.
+// A host that has met its limit, in a group that adders could speed, asks a few siblings what they have to do and can carry. It tells its leaders.
 // While no host has met its limit, nothing is asked or sent.
 
 const (
 	// mostAdders is how many siblings a host asks: those that follow it in its site. Its own input and result keep it busy
 	// for about as long as the rest keeps three others, and each adder needs keys for the other sites' hosts.
 	mostAdders = 4
-	askEvery   = 200 * time.Millisecond
+	askEvery   = 500 * time.Millisecond
 	// retellRoom is the change in an answer that is worth a message.
 	retellRoom = 1.1
-	// useful is the part of an adder's bytes that its member is spared. The rest pass between the two, or passed the member anyway.
-	useful = 0.5
 )
 
 // room is what a sibling has answered. The zero value has none.
@@ -50,7 +46,7 @@ type siblings struct {
 
 // asking is what an attempt has asked of its siblings, and told its leaders.
 type asking struct {
-	asked   time.Time
+	due     time.Time // when it next looks
 	told    offer
 	leaders map[mesh.Host]bool
 	ops     int // so many have had their leaders told
@@ -91,9 +87,10 @@ func (a *Attempt) askSiblings(now time.Time) {
 	if places == 0 || len(j.sites) <= 2 || a.pending == 0 || j.cfg.Codec.Lossy() || j.cfg.Schedule == Ring || !j.ownRoom().limited {
 		return
 	}
-	if now.Sub(s.asked) >= askEvery {
-		s.asked = now
-		if i := slices.IndexFunc(a.ops, (*Op).mayHaveAdders); i >= 0 {
+	if !now.Before(s.due) {
+		s.due = now.Add(meterEvery)
+		if i := slices.IndexFunc(a.ops, (*Op).mayHaveAdders); i >= 0 && a.column(now, a.ops[i].name.Group).wanting {
+			s.due = now.Add(askEvery)
 			for place := range places {
 				m := a.ops[i].message(kindAskRoom, 0)
 				m.adder = uint8(place + 1)
@@ -101,7 +98,7 @@ func (a *Attempt) askSiblings(now time.Time) {
 			}
 		}
 	}
-	if own := &j.siblings.own; !own.heard.IsZero() {
+	if own := &j.siblings.own; own.heard.After(a.begun) {
 		a.tellLeaders(now, own)
 	}
 }
@@ -162,131 +159,4 @@ func (j *Job) hearSiblings(now time.Time, m *Message) bool {
 		s.offers[m.sender] = said
 	}
 	return true
-}
-
-// lending is what a column's members can carry themselves, and what their siblings can for them. Rates are as in a column.
-type lending struct {
-	members [mesh.MaxSites]mesh.Host
-	own     [mesh.MaxSites]float64
-	spare   [mesh.MaxSites][mostAdders]float64
-}
-
-// lendRoom adds to the rates of a leader's column what its members' siblings have to spare, and returns the sum of that.
-// The faster the column goes, the sooner they must do their own work too. So it finds the pace at which what is left just suffices.
-func (j *Job) lendRoom(now time.Time, group uint32, c *column) (lent float64) {
-	if j.rank != 0 || (j.siblings.offers == nil && j.siblings.own.heard.IsZero()) {
-		return 0
-	}
-	n, l := len(j.sites), &lending{own: c.rates}
-	var offers [mesh.MaxSites]*offer
-	var all float64
-	for rank := range n {
-		l.members[rank] = j.placement.Host(group, rank)
-		o := j.siblings.offers[l.members[rank]]
-		if rank == 0 {
-			o = &j.siblings.own
-		}
-		if o != nil && o.work > 0 && now.Sub(o.heard) < capacityLife && c.limited.Has(mesh.Site(rank)) {
-			offers[rank] = o
-		}
-		all += c.rates[rank]
-	}
-	passes := float64(2 * (n - 1))
-	spareAt := func(pace float64) (total float64) {
-		for rank, o := range offers[:n] {
-			for place := 0; o != nil && place < mostAdders; place++ {
-				r := o.rooms[place]
-				scale := float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
-				rate := r.rate * scale
-				if !r.limited && r.rate > 0 { // it has only had less to do
-					rate = max(rate, l.own[rank])
-				}
-				l.spare[rank][place] = max(rate*headroom-passes/float64(n)*r.work/o.work*pace, 0)
-				total += useful * l.spare[rank][place]
-			}
-		}
-		return total
-	}
-	high := min(c.linkPace, c.slowest)
-	low := min(high, all/passes)
-	for high > 1.02*low {
-		if pace := (low + high) / 2; all+spareAt(pace) >= passes*pace {
-			low = pace
-		} else {
-			high = pace
-		}
-	}
-	if lent = spareAt(low); lent == 0 {
-		return 0
-	}
-	for rank := range n {
-		for _, spare := range l.spare[rank] {
-			c.rates[rank] += useful * spare
-		}
-	}
-	c.lent = l
-	return lent
-}
-
-// split is how a leader has divided each member's load between itself and its siblings. The zero value has none.
-type split struct {
-	bytes float64
-	loads map[mesh.Host]*[1 + mostAdders][2]float64 // by member, place and way
-}
-
-// nameAdders returns a slice's fitted trees, with an adder for each member that would finish late, and after that adder.
-func (j *Job) nameAdders(f *fitter, t *schedule.Trees, bytes float64) *schedule.Trees {
-	if f.lent == nil && j.host.DrawAdder == nil {
-		return t
-	}
-	adders := make([]uint8, len(j.sites))
-	f.split.bytes += bytes
-	for rank := range adders {
-		if j.host.DrawAdder != nil {
-			adders[rank] = j.host.DrawAdder()
-		} else if f.lent.spare[rank] != [mostAdders]float64{} {
-			adders[rank] = f.split.give(f.lent, t, rank, bytes, f.split.bytes/f.pace)
-		}
-	}
-	return t.WithAdders(adders)
-}
-
-// give counts a rank's part in a slice, and returns its adder or 0.
-func (s *split) give(l *lending, t *schedule.Trees, rank int, bytes, due float64) (adder uint8) {
-	if s.loads == nil {
-		s.loads = map[mesh.Host]*[1 + mostAdders][2]float64{}
-	}
-	if s.loads[l.members[rank]] == nil {
-		s.loads[l.members[rank]] = new([1 + mostAdders][2]float64)
-	}
-	loads, parent := s.loads[l.members[rank]], 1
-	if t.Root == rank {
-		parent = 0
-	}
-	up, down := t.Children(rank)
-	adds, forwards := min(up, 1), min(down, 1)
-	alone, leaf := [2]int{inward: up + parent, outward: down + parent}, [2]int{1, 1}
-	forSibling := [2]int{inward: up + adds + forwards*parent, outward: down + forwards + adds*parent}
-	finish := func(place int, passes [2]int, rate float64) float64 {
-		return max(loads[place][inward]+float64(passes[inward])*bytes, loads[place][outward]+float64(passes[outward])*bytes) / rate
-	}
-	count := func(place uint8, passes [2]int) {
-		loads[place][inward] += float64(passes[inward]) * bytes
-		loads[place][outward] += float64(passes[outward]) * bytes
-	}
-	soonest := finish(0, alone, l.own[rank]*headroom)
-	if alone != leaf && soonest > due {
-		for place, spare := range l.spare[rank] {
-			if at := finish(place+1, forSibling, spare); at < soonest {
-				adder, soonest = uint8(place+1), at
-			}
-		}
-	}
-	if adder == 0 {
-		count(0, alone)
-	} else {
-		count(0, leaf)
-		count(adder, forSibling)
-	}
-	return adder
 }

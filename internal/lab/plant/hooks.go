@@ -35,7 +35,7 @@ var hooks = []hook{
 	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
 	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
-	{file: "host/reduce/adder.go", at: "t.sum.Own = own.B", after: "\nt.plantAtSibling()"},
+	{file: "host/reduce/adding.go", at: "t.sum.Own = own.B", after: "\nt.plantAtSibling()"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
 	{file: "host/reduce/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
 	{file: "host/collective/elastic.go", at: "e.late.aborted = e.ledger.FirstStep()", before: "e.skipCatchingUp()\n"},

@@ -37,6 +37,7 @@ type Client struct {
 	SiteClock time.Duration // what the bulletin that brought it said
 	SiteLead  uint64        // and the life of the lead whose clock that is
 	place     int           // spreads the site's clients over its relays
+	inside    int           // the place of the relay that took the last chunk for a sibling
 	home      *Relay
 	agreed    time.Time // when the home last seemed well informed
 	reported  time.Time
@@ -193,7 +194,12 @@ func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) b
 			return r, room
 		}
 	}
-	r := c.next(c.place, func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) })
+	fits := func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) }
+	r := c.next(c.place, fits)
+	if r != nil && len(route) == 1 && class == wire.Collective { // these may be most of a host's bytes, and a full card serves its connections alike
+		r = c.next(c.inside+1, fits)
+		c.inside = slices.Index(c.relays, r)
+	}
 	return r, r != nil && (len(route) == 1 || r.queued(route[1], class) == 0)
 }
 

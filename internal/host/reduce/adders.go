@@ -12,8 +12,8 @@ import (
 
 // lending is what a column's hosts can borrow from their siblings.
 type lending struct {
-	// wanting is false if the slowest member would hold the group well below the links' pace even as a leaf, and the others can do the rest.
-	// Other sites then add and forward for nothing, and each question would take from that member's time.
+	// wanting is false if the slowest member, though not busy, would hold the group below the links' pace even as a leaf, and the others can do the rest.
+	// Other sites then add and forward at no cost, and each question would take from that member's time.
 	wanting bool
 	lent    []lenders // by rank; nil unless this host leads, and some sibling has room
 }
@@ -29,7 +29,7 @@ type lenders struct {
 func (j *Job) lendRoom(now time.Time, group uint32, c *column, all float64) (lent float64) {
 	n := len(j.sites)
 	passes := float64(2*(n-1)) / float64(n) // of each slice, by the mean host
-	c.wanting = c.slowest >= min(starPace*c.linkPace, all/float64(n)/passes)
+	c.wanting = j.siblings.busy || c.slowest >= min(c.linkPace, all/float64(n)/passes)
 	for rank := 0; rank < n && c.wanting && j.rank == 0; rank++ {
 		l := lenders{member: j.placement.Host(group, rank)}
 		o := j.siblings.offers[l.member]

@@ -18,6 +18,8 @@ const (
 	// for about as long as the rest keeps three others, and each adder needs keys for the other sites' hosts.
 	mostAdders = 4
 	askEvery   = 500 * time.Millisecond
+	// A host is busy if it has over busyShare times an even share of its site's work.
+	busyShare = 1.5
 	// retellRoom is the change in an answer that is worth a message.
 	retellRoom = 1.1
 )
@@ -39,14 +41,17 @@ type offer struct {
 
 // siblings is what a job knows of them in one view.
 type siblings struct {
-	own      offer
-	offers   map[mesh.Host]*offer // at a leader
-	lastWork int                  // of this host's last large step
+	own       offer
+	offers    map[mesh.Host]*offer // at a leader
+	lastWork  int                  // of this host's last large step
+	busy      bool                 // likewise
+	unlimited time.Time            // when it last knew of no limit
 }
 
 // asking is what an attempt has asked of its siblings, and told its leaders.
 type asking struct {
 	due     time.Time // when it next looks
+	weighed bool      // it has found whether the host is busy
 	told    offer
 	leaders map[mesh.Host]bool
 	ops     int // so many have had their leaders told
@@ -83,15 +88,22 @@ func (j *Job) ownRoom() room {
 // askSiblings asks if this host has met its limit, and passes on the answers.
 func (a *Attempt) askSiblings(now time.Time) {
 	j, s := a.job, &a.asking
-	places := min(len(j.placement.Hosts[j.rank])-1, mostAdders)
-	if places == 0 || len(j.sites) <= 2 || a.pending == 0 || j.cfg.Codec.Lossy() || j.cfg.Schedule == Ring || !j.ownRoom().limited {
+	hosts := len(j.placement.Hosts[j.rank])
+	if hosts == 1 || len(j.sites) <= 2 || a.pending == 0 || j.cfg.Codec.Lossy() || j.cfg.Schedule == Ring {
 		return
 	}
-	if !now.Before(s.due) {
+	if !s.weighed && a.large && now.Sub(a.begun) > TableLag { // later, a host that is only slow has much of what is left
+		s.weighed, j.siblings.busy = true, a.partOfSite(now)*float64(hosts) > busyShare
+	}
+	if !j.ownRoom().limited {
+		j.siblings.unlimited = now
+		return
+	}
+	if !now.Before(s.due) && (j.siblings.busy || now.Sub(j.siblings.unlimited) >= askEvery) { // a slow host's first measures are rough
 		s.due = now.Add(meterEvery)
 		if i := slices.IndexFunc(a.ops, (*Op).mayHaveAdders); i >= 0 && a.column(now, a.ops[i].name.Group).wanting {
 			s.due = now.Add(askEvery)
-			for place := range places {
+			for place := range min(hosts-1, mostAdders) {
 				m := a.ops[i].message(kindAskRoom, 0)
 				m.adder = uint8(place + 1)
 				a.send(now, j.rank, m, transport.Message{Class: wire.Control})

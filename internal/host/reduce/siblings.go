@@ -99,7 +99,11 @@ func (a *Attempt) askSiblings(now time.Time) {
 		j.siblings.unlimited = now
 		return
 	}
-	if !now.Before(s.due) && (j.siblings.busy || now.Sub(j.siblings.unlimited) >= askEvery) { // a slow host's first measures are rough
+	if own := &j.siblings.own; j.host.relaysFull() { // a chunk between siblings passes one of them
+		if own.rooms != [mostAdders]room{} {
+			own.rooms, own.heard = [mostAdders]room{}, now
+		}
+	} else if !now.Before(s.due) && (j.siblings.busy || now.Sub(j.siblings.unlimited) >= askEvery) { // a slow host's first measures are rough
 		s.due = now.Add(meterEvery)
 		if i := slices.IndexFunc(a.ops, (*Op).mayHaveAdders); i >= 0 && a.column(now, a.ops[i].name.Group).wanting {
 			s.due = now.Add(askEvery)
@@ -113,6 +117,17 @@ func (a *Attempt) askSiblings(now time.Time) {
 	if own := &j.siblings.own; own.heard.After(a.begun) {
 		a.tellLeaders(now, own)
 	}
+}
+
+// relaysFull reports whether most of the site's have met their limits.
+func (h *Host) relaysFull() bool {
+	full := 0
+	for _, relay := range h.access.Table[h.sender.Self().Site].Loads {
+		if relay.Capacity > 0 {
+			full++
+		}
+	}
+	return 2*full > len(h.access.Relays())
 }
 
 func (o *Op) mayHaveAdders() bool { return o.slices != nil && !o.direct && o.spec.Kind == AllReduce }

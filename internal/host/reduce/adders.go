@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/schedule"
@@ -84,6 +85,9 @@ func (j *Job) nameAdders(f *fitter, t *schedule.Trees, bytes float64) *schedule.
 			sitePasses := max(f.sites[rank][inward], f.sites[rank][outward]) / f.bytes
 			adders[rank] = f.split.of(l.member).give(l, partIn(t, rank), bytes, f.pace, sitePasses)
 		}
+	}
+	if slices.Max(adders) == 0 {
+		return t
 	}
 	return t.WithAdders(adders)
 }

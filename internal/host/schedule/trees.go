@@ -25,7 +25,7 @@ func newTrees(root int, reduce, spread []mesh.Site) *Trees {
 
 // WithAdders returns the same trees with other adders, and keeps the list.
 func (t Trees) WithAdders(adders []uint8) *Trees {
-	var room [3*mesh.MaxSites + 4]byte
+	var room [3*mesh.MaxSites + 3]byte
 	t.Adders = adders
 	t.Hash = uint32(xxh3.Hash(t.Append(room[:0])))
 	return &t
@@ -34,21 +34,31 @@ func (t Trees) WithAdders(adders []uint8) *Trees {
 // TreesOf keeps two lists of parents, each of which must span every rank from the root.
 func TreesOf(root int, reduce, spread []mesh.Site) *Trees { return newTrees(root, reduce, spread) }
 
+// hasAdders is set in the byte of the root, if they follow the parents.
+const hasAdders = 0x80
+
 // Append encodes t for ReadTrees.
 func (t *Trees) Append(b []byte) []byte {
-	b = wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
-	return append(append(b, byte(len(t.Adders))), t.Adders...)
+	root := byte(t.Root)
+	if len(t.Adders) > 0 {
+		root |= hasAdders
+	}
+	return append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...)
 }
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
 func ReadTrees(r *wire.Reader, ranks int) *Trees {
-	root, reduce, spread, adders := mesh.Site(r.U8()), r.Sites(), r.Sites(), r.Bytes(int(r.U8()))
-	r.Require(len(reduce) == ranks && len(spread) == ranks && (len(adders) == 0 || len(adders) == ranks) &&
+	root, reduce, spread := mesh.Site(r.U8()), r.Sites(), r.Sites()
+	var adders []uint8
+	if root&hasAdders != 0 {
+		root, adders = root&^hasAdders, slices.Clone(r.Bytes(ranks))
+	}
+	r.Require(len(reduce) == ranks && len(spread) == ranks &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {
 		return nil
 	}
-	return Trees{Root: int(root), Reduce: reduce, Spread: spread}.WithAdders(append([]uint8(nil), adders...))
+	return Trees{Root: int(root), Reduce: reduce, Spread: spread}.WithAdders(adders)
 }
 
 // Children returns how many ranks send their sums to one, and how many are to get the result from it.

@@ -92,7 +92,7 @@ func (a *Attempt) askSiblings(now time.Time) {
 	if hosts == 1 || len(j.sites) <= 2 || a.pending == 0 || j.cfg.Codec.Lossy() || j.cfg.Schedule == Ring {
 		return
 	}
-	if !s.weighed && a.large && now.Sub(a.begun) > TableLag { // later, a host that is only slow has much of what is left
+	if !s.weighed && a.large && now.Sub(a.begun) > 2*TableLag { // before, the table may lack its siblings; later, one that is only slow has much of what is left
 		s.weighed, j.siblings.busy = true, a.partOfSite(now)*float64(hosts) > busyShare
 	}
 	if !j.ownRoom().limited {

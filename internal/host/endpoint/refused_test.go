@@ -68,10 +68,11 @@ func TestALateReceiverAsksForMoreAsMemoryComesFree(t *testing.T) {
 	l := newLateReceiver(t, 64)
 	engine := l.sites[1].Collectives
 	full := engine.Held()
-	for engine.Held() > 0 {
+	const notices = 64 * wire.SmallFrame // one for each operation, which may all have come before the chunks
+	for engine.Held() > notices {
 		l.gather(1)
 	}
-	l.until(time.Second, "fetching the next chunks", func() bool { return engine.Held() > full/2 })
+	l.until(time.Second, "fetching the next chunks", func() bool { return engine.Held() > notices+full/2 })
 }
 
 func TestNoChunkWaitsForAnOperationThatWillNeverBegin(t *testing.T) {

@@ -52,7 +52,7 @@ func (s *Shortages) Review(now time.Time, loads []mesh.RelayLoad, limit mesh.Upl
 	}
 	pressed := 0
 	for _, l := range loads {
-		if l.Capacity > 0 && l.Rate > pressedShare*l.Capacity {
+		if l.Capacity > 0 && (l.Rate > pressedShare*l.Capacity || l.Queue > fullQueue) { // as a step begins, the rate's average lags
 			pressed++
 		}
 		own := &s.relays[l.ID]

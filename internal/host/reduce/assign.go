@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -114,7 +115,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
 			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds()
+		onLinks := pace * (2*latency + lookahead + look).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
@@ -292,3 +293,5 @@ func (a *Attempt) ringOrder() []int {
 	}
 	return a.ring
 }
+
+var look = time.Duration(xp.F("LOOK", 0) * 1e6)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +17,7 @@ import (
 const (
 	// maxWait is the longest that a chunk queues before its source is told to
 	// try another way: about what the bounce and the second journey cost.
+	maxWait = 400 * time.Millisecond
 	// A control frame may always wait for controlAhead bytes.
 	controlAhead = 16 << 10
 	// maxQueued bounds the memory of one lane's queue for one class of chunks,
@@ -403,5 +403,3 @@ func (o *Outlet) endsWait() time.Duration {
 	}
 	return o.ends.Queue/2 + time.Duration(wire.ChunkSize/o.ends.Capacity*float64(time.Second))
 }
-
-var maxWait = time.Duration(xp.F("MAXWAIT", 400) * 1e6)

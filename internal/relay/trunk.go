@@ -3,7 +3,6 @@ package relay
 import (
 	"cmp"
 	"fmt"
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"slices"
 	"time"
@@ -69,20 +68,14 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		control.Muster(lanes.working)
 	}
 	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
-		Arriving: lanes.arriving, Squeezed: lanes.squeezed, Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
+		Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
-		if ld.cfg.Truth != nil {
-			control.Truth(ld.cfg.Truth(int(to)))
-		}
 		link = control.Describe(payload)
 	} else {
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
 		link = control.Describe(1)
-	}
-	if xDbg > 0 && int(ld.cfg.Site)*10+int(to) == xDbg {
-		fmt.Println("      ", control.Dbg())
 	}
 	control.Compare(lanes.Rate, lanes.paced == 0, 2*lanes.bypassed >= lanes.active)
 	if udp, tcp, limited := control.LimitsUDP(); limited {
@@ -123,13 +116,12 @@ type pacing struct {
 // laneSum is the lanes of one link, added up.
 type laneSum struct {
 	mesh.Link
-	working, active    int
-	paced, full        int // of the active ones
-	bypassed           int // likewise
-	sending            int // of those that stand by, and yet have chunks waiting
-	payload            float64
-	through            int64
-	arriving, squeezed float64 // see rate.Trunk
+	working, active int
+	paced, full     int // of the active ones
+	bypassed        int // likewise
+	sending         int // of those that stand by, and yet have chunks waiting
+	payload         float64
+	through         int64
 
 	ends      []mesh.LaneEnds // of the working ones, in order
 	queue     time.Duration   // the mean at the active ones' ends
@@ -146,10 +138,6 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 		sum.working++
 		sum.Rate += l.Rate
 		sum.Inbound |= l.Inbound
-		sum.arriving += feedback.Arriving
-		if feedback.Squeezed {
-			sum.squeezed += feedback.Arriving
-		}
 		if n >= width {
 			if l.Wait > 0 || l.Full { // a lane may be long busy with chunks that have left its queue
 				sum.sending++
@@ -175,5 +163,3 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 	}
 	return sum
 }
-
-var xDbg = int(xp.F("DBG", 0))

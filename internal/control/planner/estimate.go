@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"slices"
 	"time"
@@ -60,11 +59,11 @@ func plausibleRate(rate float64) float64 {
 
 // estimator filters the links' readings.
 type estimator struct {
-	sites       int
-	updated     time.Time
-	capacity    []float64 // by link; 0 until measured
-	delay, mean []float64
-	uplinks     []float64 // as in network
+	sites    int
+	updated  time.Time
+	capacity []float64 // by link; 0 until measured
+	delay    []float64
+	uplinks  []float64 // as in network
 }
 
 func newEstimator(sites int) *estimator {
@@ -74,7 +73,6 @@ func newEstimator(sites int) *estimator {
 // update takes in fresh rows and returns the network as now believed.
 func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	gain := 1 - math.Exp(-max(0, now.Sub(e.updated).Seconds())/smoothing.Seconds())
-	slow := 1 - math.Exp(-max(0, now.Sub(e.updated).Seconds())/xMem)
 	e.updated = now
 	net := &network{sites: e.sites, up: make([]bool, len(e.capacity))}
 	for from, row := range rows {
@@ -86,13 +84,6 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 			net.up[l] = link.Up && rows[to].Links[from].Up
 			if link.Up && link.Capacity > 0 {
 				e.capacity[l] = follow(e.capacity[l], link.Capacity, gain)
-				if e.mean == nil {
-					e.mean = make([]float64, len(e.capacity))
-				}
-				if e.mean[l] == 0 {
-					e.mean[l] = link.Capacity
-				}
-				e.mean[l] += (link.Capacity - e.mean[l]) * slow
 			}
 			if link.Up && link.RTT > 0 {
 				e.delay[l] = follow(e.delay[l], min((link.RTT/2+link.Lag).Seconds(), maxDelay), gain)
@@ -100,11 +91,6 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 		}
 	}
 	net.capacity = fillUnknown(e.capacity, 0.5, mesh.AssumedCapacity)
-	for l, m := range e.mean {
-		if m > 0 {
-			net.capacity[l] += xMean * (m - net.capacity[l])
-		}
-	}
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
 	net.uplinks = slices.Clone(e.uplinks)
 	return net
@@ -136,5 +122,3 @@ func fillUnknown(values []float64, share, fallback float64) []float64 {
 	}
 	return filled
 }
-
-var xMean, xMem = xp.F("MEAN", 0), xp.F("MEM", 4)

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"slices"
 	"time"
@@ -15,7 +14,10 @@ import (
 // counted here in seconds at the full rate. Plans take effect some 300 ms after
 // what they correct, so a horizon under minHorizon overshoots; one over
 // maxHorizon lets a slow link's backlog fill the window while others run dry.
-var minHorizon, maxHorizon = 0.4 * xp.F("HOR", 1), 0.8 * xp.F("HOR", 1)
+const (
+	minHorizon = 0.4
+	maxHorizon = 0.8
+)
 
 // delayWeight times a link's delay counts as backlog: what a long link sends
 // last arrives late, and later still if it needs a repair, so it should stop early.

@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -115,7 +114,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
 			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead + look).Seconds()
+		onLinks := pace * (2*latency + lookahead).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
@@ -293,5 +292,3 @@ func (a *Attempt) ringOrder() []int {
 	}
 	return a.ring
 }
-
-var look = time.Duration(xp.F("LOOK", 0) * 1e6)

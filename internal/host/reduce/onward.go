@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 const (
 	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to the whole step, and all sites
 	// would turn to the one that the table shows free, so the toll is high. But a holder knows for itself when its own link is idle.
-
+	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
 )
@@ -103,5 +102,3 @@ func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
 }
-
-var usualToll, idleToll = xp.F("TOLL", 0.6), 0.05

@@ -1,8 +1,6 @@
 package reduce
 
 import (
-	"fmt"
-	"github.com/braid-net/braid/internal/xp"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -75,9 +73,6 @@ func (a *Attempt) sendChunk(now time.Time, rank int, m Message, p *parcel, how t
 	m.Body = p.Payload
 	out := a.sendWith(now, rank, m, p.Head(), how)
 	out.held = p.held
-	if xLog {
-		out.Log = fmt.Sprintf("C %d/%d/%d/%d k%d %d>%d %.2f", m.Step, m.Group, m.Index, m.slice, m.Kind, a.job.rank, rank, float64(now.UnixMilli()%100000)/1e3) + out.Log
-	}
 	if p.held != nil {
 		p.held.borrowers++
 	}
@@ -105,9 +100,6 @@ func (out *outgoing) Sending(time.Time) {
 func (out *outgoing) Acked(now time.Time) {
 	a := out.attempt
 	a.unheard -= out.work
-	if xLog && out.Log != "" {
-		fmt.Printf("%s = %.2f %d\n", out.Log, float64(now.UnixMilli()%100000)/1e3, out.size)
-	}
 	if out.work > 0 && len(a.waiting) > 0 {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}
@@ -124,5 +116,3 @@ func (out *outgoing) release() {
 	}
 	out.held = nil
 }
-
-var xLog = xp.F("LOG", 0) > 0

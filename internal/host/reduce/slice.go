@@ -2,7 +2,6 @@ package reduce
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -58,11 +57,11 @@ func (sl *slice) release() {
 // spreadLater orders a link's queue: sums go before results, and then the oldest
 // slice first. The last chunks of a step are then those with least way to go.
 // It is finite so that a long step's results do not wait for all its sums.
-var spreadLater = time.Duration(xp.F("LATER", 1000) * 1e6)
+const spreadLater = time.Second
 
 // unreadyWeight is what a chunk of a planned tree counts for in its link's backlog while it waits for others. The plan evens out
 // the backlogs. At full weight, a link that is idle for want of inputs would look as busy as the one whose queue holds them.
-var unreadyWeight = xp.F("UNREADY", 0.6)
+const unreadyWeight = 0.6
 
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
 func (o *Op) takeChunk(now time.Time, m Message) transport.Verdict {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/braid-net/braid/internal/xp"
 	"slices"
 	"time"
 
@@ -73,20 +72,15 @@ func (t *Transport) choosePath(now time.Time, r *ways.Route, q *queue) (*ways.Pa
 	if planned := t.plannedPaths(now, r, m); len(planned) > 0 {
 		return t.choosePlanned(now, r, planned, q)
 	}
-	if m.Mode != Direct && xEager > 0 && !r.Shortest.Jammed() {
-		if p, relay := t.chooseDetour(now, r, q, true); relay != nil {
-			return p, relay
-		}
-	}
 	if m.Mode != Direct && r.Shortest.Jammed() {
-		if p, relay := t.chooseDetour(now, r, q, false); relay != nil {
+		if p, relay := t.chooseDetour(now, r, q); relay != nil {
 			return p, relay
 		}
 	}
 	if relay := t.room(now, r.Shortest, m); relay != nil || m.Mode == Direct || (m.Mode == Edge && now.Before(t.surgeUntil)) {
 		return r.Shortest, relay
 	}
-	return t.chooseDetour(now, r, q, false)
+	return t.chooseDetour(now, r, q)
 }
 
 // bypass returns a clear path that a chunk may take in place of one that crawls, or nil.
@@ -194,7 +188,7 @@ func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
 
 // chooseDetour finds an unplanned path for a queue that its direct link will
 // take much longer to clear, counting the work that the detour's links already have.
-func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue, hasRoom bool) (best *ways.Path, first *access.Relay) {
+func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *ways.Path, first *access.Relay) {
 	if len(r.Shortest.Sites) < 2 {
 		return nil, nil
 	}
@@ -206,18 +200,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue, hasRoom
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin
 	}
-	own := ways.Seconds(t.waiting(r.To, q) / max(rate, 1))
-	own = max(own, time.Duration(xA*float64(r.Shortest.Backlog)))
-	latest := r.Shortest.Delay - r.Shortest.Held + own - margin + t.cross(r.Shortest)
-	if hasRoom {
-		latest = r.Shortest.Delay + t.cross(r.Shortest) - time.Duration(xEager*1e6)
-	}
-	if q.messages[0].avoidPath == r.Shortest {
-		latest += time.Duration(xAvoid * 1e6)
-	}
+	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
 	for _, p := range r.Detours {
-		if arrival := p.Delay + t.cross(p) + t.ahead(p); arrival < latest && (xWide == 0 || p.Capacity > xWide*r.Shortest.Capacity) && p != r.Shortest && (xAvoid == 0 || p != q.messages[0].avoidPath) && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}
@@ -225,23 +211,3 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue, hasRoom
 	}
 	return best, first
 }
-
-var xA, xB, xC, xEager = xp.F("A", 0), xp.F("B", 1), xp.F("CROSS", 0), xp.F("EAGER", 0)
-
-func (t *Transport) cross(p *ways.Path) (d time.Duration) {
-	for i := 1; i < len(p.Sites); i++ {
-		l := t.Access.Table[p.Sites[i-1]].Links[p.Sites[i]]
-		d += ways.Seconds(xC * wire.ChunkSize * float64(max(l.Width, 1)) / l.CapacityOrAssumed())
-	}
-	return d
-}
-func (t *Transport) ahead(p *ways.Path) time.Duration {
-	if xB == 1 {
-		return p.Backlog
-	}
-	return max(time.Duration(xB*float64(p.Backlog)), t.Wait(p.Sites[1]))
-}
-
-var xAvoid = xp.F("AVOID", 0)
-
-var xWide = xp.F("WIDE", 0)

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"fmt"
-	"github.com/braid-net/braid/internal/xp"
 	"slices"
 	"time"
 
@@ -62,12 +60,6 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 	p, relay := w.Path, w.Relay
 	h := wire.Header{Class: m.Class, Flags: wire.Turn(w.Turn), Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.Sites}
 	again := m.sent
-	if xLog && m.Class != wire.Control {
-		m.Log += fmt.Sprintf(" @%.2f%v", float64(now.UnixMilli()%100000)/1e3, p.Sites)
-		if again {
-			m.Log += m.resend.String()
-		}
-	}
 	m.sent = true
 	if again {
 		m.Urgent = true
@@ -249,10 +241,7 @@ func (t *Transport) rescue(now time.Time) {
 				if f == nil {
 					continue
 				}
-				overtaken := p.Delay-p.Held-p.RTT/2 > time.Duration(xRescue*1e6) && alternative && !f.jammed && f.message.Mode != Direct
-				if xHedge > 0 && f.message.Mode == Edge && f.message.Urgent && len(f.message.numbers) == 1 && now.Sub(f.sent) > p.RTT+time.Duration(xHedge*1e6) {
-					overtaken = true
-				}
+				overtaken := alternative && p.Jammed() && !f.jammed && f.message.Mode != Direct
 				left := (f.Path.Shuns(f.Relay) && !f.shunned) || (f.message.peer.ways.IsLost(f.Way) && !f.lost)
 				if p.Crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
 					left = false
@@ -350,9 +339,3 @@ func (t *Transport) timedOut(now time.Time, f *flight) {
 
 // Quiet reports whether nothing is in flight, and no acknowledgement is owed.
 func (t *Transport) Quiet() bool { return len(t.flights) == 0 && len(t.acking) == 0 }
-
-var xLog = xp.F("LOG", 0) > 0
-
-var xRescue = xp.F("RESCUE", 500)
-
-var xHedge = xp.F("HEDGE", 0)

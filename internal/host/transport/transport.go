@@ -66,7 +66,6 @@ const (
 // Message is one unit to deliver. Its fields must not change once it is sent,
 // except as Owner.Sending allows.
 type Message struct {
-	Log      string
 	To       mesh.Host
 	Type     Type
 	Class    wire.Class

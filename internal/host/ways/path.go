@@ -1,7 +1,6 @@
 package ways
 
 import (
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -117,7 +116,7 @@ func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 	}
 	p.Held = p.heldFor(table)
 	// Unplanned, it asks for less than a planned path would.
-	p.Rate = xW * p.Capacity / float64(2*hosts)
+	p.Rate = p.Capacity / float64(2*hosts)
 }
 
 func (p *Path) setRate(rate float64, use purpose) {
@@ -139,7 +138,7 @@ func (p *Path) firstWindow() float64 {
 }
 
 // Jammed reports whether the path's queues are so long that it holds up more than it carries.
-func (p *Path) Jammed() bool { return p.Delay-p.Held-p.RTT/2 > xJam }
+func (p *Path) Jammed() bool { return p.Delay-p.Held-p.RTT/2 > JamTime }
 
 // Clear reports whether the path could take a chunk without jamming. Where all links
 // are so slow that one chunk does, it would be rescued from each in turn, for ever.
@@ -202,7 +201,7 @@ func (p *Path) Congested(now time.Time) {
 // Timeout returns how long a message may go unacknowledged. Lanes repair loss
 // by themselves, which takes a second round trip, so there is time for that.
 func (p *Path) Timeout(class wire.Class, size int) time.Duration {
-	allowance := xAllow
+	const allowance = 200 * time.Millisecond
 	// The time to send matters only on a very slow link. A control message waits for no
 	// chunk, and there a lost one would otherwise hold up its stream for a minute.
 	ahead := wire.ChunkSize
@@ -218,9 +217,3 @@ func (p *Path) Timeout(class wire.Class, size int) time.Duration {
 
 // Seconds converts a time that has been reckoned from a rate, and so may be endless.
 func Seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }
-
-var xW = xp.F("W", 1)
-
-var xJam = time.Duration(xp.F("JAM", 500) * 1e6)
-
-var xAllow = time.Duration(xp.F("ALLOW", 200) * 1e6)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"github.com/braid-net/braid/internal/xp"
 	"math/rand/v2"
 	"time"
 
@@ -96,12 +95,7 @@ func (p *process) startRelay(relays []uint8) {
 		w.remount(p.machine)
 	}
 	desk := p.openDesk()
-	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Uplink: w.stated[p.site], Desk: desk, Truth: func(to int) float64 {
-		if l := w.links[p.site][to]; age > 0 && l.foresee != nil {
-			return l.foresee(max(w.now-age, 0))
-		}
-		return 0
-	}}, p.now())
+	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Uplink: w.stated[p.site], Desk: desk}, p.now())
 	p.relay = &relayNode{core: core, desk: desk, pairings: make([]*pairing, w.sites())}
 	p.drive(core)
 	p.attachAll(func(id uint8, port access.Port) { core.AttachSibling(p.now(), id, port) },
@@ -194,5 +188,3 @@ func (t *task) wake() {
 		t.host.woken = append(t.host.woken, t)
 	}
 }
-
-var age = time.Duration(xp.F("TRUTH", 0) * 1e6)

@@ -150,7 +150,6 @@ func (m measurement) run(t *testing.T) (got figures) {
 	faults.followTraces(clock)
 	tenants := s.addWeather(sc)
 	s.printLink(*scenarioWatch)
-	s.timeline()
 	if m.weak {
 		s.weaken(sc)
 	}
@@ -334,7 +333,7 @@ func (s *script) printLink(which string) {
 	var look func()
 	look = func() {
 		l, lead := s.links[from][to], s.relayAt[from][0].process
-		if rate := float64(l.carried-carried) / period.Seconds(); rate > l.capacity/20 || true {
+		if rate := float64(l.carried-carried) / period.Seconds(); rate > l.capacity/20 {
 			b := lead.relay.core.Table(lead.now())[from].Links[to]
 			fmt.Printf("%7.3f  link %5.1f MB/s, carried %.2f, queue %3d ms | believed %.2f of %.2f, full %v, %d lanes, loss %.3f, wait %v\n",
 				s.now.Seconds(), l.capacity/1e6, rate/l.capacity, l.backlog(s.now).Milliseconds(),

@@ -118,9 +118,6 @@ func (s *script) commits(j *job, more uint64) {
 func (s *script) stats() (sum transport.Stats) {
 	for _, p := range s.live(hostRole) {
 		stats := p.host.core.Stats()
-		for i := range sum.ResentFor {
-			sum.ResentFor[i] += stats.ResentFor[i]
-		}
 		sum.Resent, sum.Duplicates, sum.Rejected = sum.Resent+stats.Resent, sum.Duplicates+stats.Duplicates, sum.Rejected+stats.Rejected
 	}
 	return sum

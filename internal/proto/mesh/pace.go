@@ -53,10 +53,6 @@ type Feedback struct {
 	// Bypassed says that TCP's pings get past a queue in which the lane's packets wait.
 	Bypassed bool
 
-	// Arriving is the rate at which its packets arrive just now, and Squeezed says that the link is what holds them to it.
-	Arriving float64
-	Squeezed bool
-
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
@@ -96,5 +92,4 @@ type Probe struct {
 	Slot           int64
 	LeadIn, Length time.Duration
 	Rate           float64
-	Rest           time.Duration // for which lanes then send no chunks, so that any queue it left drains
 }

@@ -2,8 +2,6 @@ package rate
 
 import (
 	"cmp"
-	"fmt"
-	"github.com/braid-net/braid/internal/xp"
 	"math"
 	"time"
 
@@ -79,8 +77,6 @@ type Trunk struct {
 	Clock     time.Duration // the site's
 	Through   int64         // the first slot that some lane has yet to finish
 	RTT       time.Duration
-	Arriving  float64       // the rate at which their packets arrive just now
-	Squeezed  float64       // the part of that by lanes that are squeezed
 	Ends      time.Duration // the mean queue in the relays at their ends. Each lane's own has been taken off its slots
 	Narrowest float64       // the least capacity of those relays; 0 unless one has been full
 	Behind    bool          // this machine has lately been too busy to keep time, which lengthens every round trip
@@ -128,7 +124,6 @@ type Link struct {
 
 	ends  ends
 	proof proof
-	slump slump
 	loss  loss
 	flood flood
 	bloat bloat
@@ -214,7 +209,6 @@ func (l *Link) Learn(t Trunk) {
 	l.trunk, l.carried = t, false
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
-	l.learnArrivals()
 	l.judge(t.Through)
 	l.watchRoundTrip()
 	l.considerProbe()
@@ -304,7 +298,7 @@ func (l *Link) learn(s sample) {
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
 	// But a link that has shrunk is full at far less than its old rate, and what was known of it is then worth little.
 	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter {
-		full = full || ((!wasEmpty || xFirst > 0) && s.sent > 2*restShare*s.ordered)
+		full = full || (!wasEmpty && s.sent > 2*restShare*s.ordered)
 		if full && l.growth > s.span+3*l.jitter {
 			l.averaged = s.span
 		}
@@ -504,11 +498,9 @@ func (l *Link) Carried(t Trunk, rate float64, full bool) {
 // Describe returns the link as the table has it, given the share of its bytes that are frames.
 func (l *Link) Describe(payload float64) mesh.Link {
 	yield := payload * (1 - l.loss.chance)
-	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter + l.lag() + time.Duration(xLag*1e6), Loss: l.loss.chance, Capacity: l.capacity * yield}
+	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter + l.lag(), Loss: l.loss.chance, Capacity: l.capacity * yield}
 	l.yield, link.QueueMs = yield, uint8(min(max(l.queue-l.jitter/3, 0).Milliseconds(), math.MaxUint8))
-	if l.slump.through >= l.history.now {
-		link.Wait = time.Duration(xSW * 1e6)
-	} else if link.Full {
+	if link.Full {
 		link.Wait = max(l.queue, 0)
 	}
 	if l.mode == shared {
@@ -524,22 +516,3 @@ func Gross(link mesh.Link, payload float64) mesh.Link {
 	link.Capacity, link.Whole = link.Capacity/yield, link.Whole/yield
 	return link
 }
-
-func (l *Link) Truth(c float64) {
-	if c > 0 && (xSide == 0 || (xSide > 0 && c > 1.3*l.capacity) || (xSide < 0 && 1.3*c < l.capacity)) {
-		l.setCapacity(c)
-		l.become(own)
-	}
-}
-
-var xFirst = xp.F("FIRST", 0)
-
-var xSide = xp.F("SIDE", 0)
-
-func (l *Link) Dbg() string {
-	return fmt.Sprintf("mode %d cap %.2f gain %.2f peak %.1f q %d jit %d lag %d probe %d@%.1f bucket %v shallow %v chance %.3f", l.mode, l.capacity/1e6, l.gain(), l.peak/1e6, l.queue.Milliseconds(), l.jitter.Milliseconds(), l.history.now-l.history.next, l.probe.Slot-l.history.now, l.probe.Rate/1e6, l.hasBucket(), l.shallow(), l.loss.chance)
-}
-
-var xSW = xp.F("SW", 0)
-
-var xLag = xp.F("LAG", 0)

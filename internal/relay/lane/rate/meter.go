@@ -42,8 +42,6 @@ type Meter struct {
 	stalled       bool
 	delay, trip   time.Duration // of the last packet
 
-	arrivals arrivals
-
 	loss, packets float64
 	lostLast      bool
 	recentLoss    float64       // from any cause
@@ -113,14 +111,6 @@ func (m *Meter) Rate(now time.Duration) float64 {
 func (m *Meter) Probing(now time.Duration) bool {
 	since := now - m.ProbeAt()
 	return since >= 0 && since < m.pace.Probe.LeadIn+m.pace.Probe.Length
-}
-
-// RestUntil returns when the rest after a probe ends, if this is it.
-func (m *Meter) RestUntil(now time.Duration) time.Duration {
-	if end := m.ProbeAt() + m.pace.Probe.LeadIn + m.pace.Probe.Length; now >= end {
-		return end + m.pace.Probe.Rest
-	}
-	return 0
 }
 
 // ProbeAt returns when the last probe that was asked for begins.
@@ -193,7 +183,6 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 		m.stalled = queue > m.queue+stallTime
 	}
 	m.delay, m.trip = delay, trip
-	m.arrivals.newest.sent, m.arrivals.newest.arrived = sent, arrived
 	if !m.stalled {
 		m.queue = queue
 		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
@@ -219,7 +208,6 @@ func (m *Meter) Count(sent time.Duration, bytes int, arrived bool) {
 	if !arrived {
 		slot.Lost = slot.Sent
 	}
-	m.arrivals.bytes += slot.Sent - slot.Lost
 	m.slots = mesh.AddSlot(m.slots, slot)
 	// Outages and overflow lose runs of packets, which parity cannot mend. A run counts as one.
 	if !m.lostLast && !m.pace.Pulsing && m.queue < longQueue && !m.Probing(sent) {

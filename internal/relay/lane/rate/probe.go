@@ -2,7 +2,6 @@ package rate
 
 import (
 	"cmp"
-	"github.com/braid-net/braid/internal/xp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -85,8 +84,7 @@ type probe struct {
 	next       time.Duration // no other is due before this
 	spare      time.Duration // nor before this, while work keeps the link fed
 
-	scoutAt time.Duration
-	joint   *jointResult // where to put what the last finds, if it was sent with the site's other links
+	joint *jointResult // where to put what the last finds, if it was sent with the site's other links
 }
 
 // leadSlots returns how many slots the lead-in touches.
@@ -124,8 +122,6 @@ func (l *Link) considerProbe() {
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
-	case xScout > 0 && l.scoutDue():
-		p.Probe, p.atRest = l.scout(), false
 	case p.again || l.probeDue():
 		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
@@ -225,21 +221,14 @@ func (l *Link) learnProbe(s *slot) {
 	if filled && l.mode != starting && p.Rate < 3*l.capacity { // a bucket would have let it through, so the link had only shrunk
 		l.bucketUntil = 0
 	}
-	p.scoutAt = l.trunk.Clock + time.Duration(xGap*1e6)
-	if p.Rest > 0 {
-		p.wake = p.Slot + 1 + int64((p.Length+p.Rest)/mesh.SlotTime)
-	}
 	if filled {
-		l.peak = max(l.peak, l.capacity)
-	}
-	if p.Rest > 0 {
 		l.peak = max(l.peak, l.capacity)
 	}
 	grew := l.capacity > before*(1+pulseDepth)
 	if !grew {
 		p.failures++
 	}
-	p.again = l.mode != starting && grew && !filled && (l.capacity < mostGain*l.best() || p.Rest > 0)
+	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
 		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
@@ -293,24 +282,3 @@ func (l *Link) measureLongProbe() (rate float64, filled bool) {
 
 // ample reports whether the link has far more capacity than uplinks leave it, so that a probe would change no plan.
 func (l *Link) ample() bool { return l.part.even > 0 && l.capacity > ampleGain*l.part.even }
-
-var xScout, xFull, xGap, xCred, xLen, xMul, xSlump = xp.F("SCOUT", 1), xp.F("FULL", 50), xp.F("GAP", 0), xp.F("CRED", 1), xp.F("LEN", 8), xp.F("MUL", 8), xp.F("SLUMP", 0.6)
-
-func (l *Link) scoutDue() bool {
-	now := l.trunk.Clock
-	if !(l.trunk.Busy || l.trunk.Soon) || l.mode != own || now < l.probe.scoutAt || l.longQueue() || now-l.fullAt < time.Duration(xFull*1e6) || l.slump.through >= l.history.next || l.hasBucket() || l.capacity < leastPulsing {
-		return false
-	}
-	return l.capacity < xSlump*l.best() || l.calm > l.feedbackTime() || l.probe.again || (xIdle > 0 && now-max(l.fullAt, l.probe.scoutAt) > time.Duration(xIdle*1e6))
-}
-func (l *Link) scout() mesh.Probe {
-	top := l.best() * 1.25
-	if l.capacity > 0.6*l.best() || l.peak < l.trunk.Sized/4 {
-		top = max(top, xUp*l.capacity)
-	}
-	rate := l.limited(min(top, xMul*l.capacity))
-	length := min(max(time.Duration(xLen*1e6)+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
-	return mesh.Probe{LeadIn: probeLeadIn, Length: length, Rate: rate, Rest: scale(probeLeadIn+length, max(rate/l.capacity-1, 0))}
-}
-
-var xUp, xIdle = xp.F("UP", 3), xp.F("IDLE", 0)

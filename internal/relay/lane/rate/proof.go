@@ -26,9 +26,6 @@ func (p *proof) observe(passed float64, span time.Duration, busy bool) {
 
 // credible returns how much to believe of the rate of a probe that was not slowed.
 func (l *Link) credible(rate float64) float64 {
-	if xCred > 0 && !l.hasBucket() {
-		return rate
-	}
 	if l.hasBucket() {
 		return min(rate, max(l.proof.most, mostGain*leastPulsing))
 	}

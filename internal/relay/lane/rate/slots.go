@@ -100,12 +100,6 @@ func (l *Link) judge(through int64) {
 	for end := min(max(through, h.reached-lateSlots), h.now); h.next < end; h.next++ {
 		s := h.at(h.next)
 		s.settle(l.typical())
-		if s.Number < l.slump.through || (s.Number > l.probe.Slot && s.Number < l.probe.wake) {
-			if s.Timed {
-				l.reported = s.Queue
-			}
-			continue
-		}
 		if l.probe.covers(s.Number) {
 			if !l.probeIsIn() {
 				return
@@ -113,6 +107,9 @@ func (l *Link) judge(through int64) {
 			if s.Number == l.probe.Slot {
 				l.learnProbe(s)
 			}
+			continue
+		}
+		if s.Number > l.probe.Slot && s.Number < l.probe.wake {
 			continue
 		}
 		if s.pulsing && l.pulsing() {

@@ -128,7 +128,6 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 			s.resolve(p, arrived)
 		}
 	}
-	s.rate.Acked(s.now, s.inFlight)
 	s.ports.weigh(s.now, s.rate.RoundTrip()+mesh.SlotTime)
 	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {
 		s.sent.Pop()

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"github.com/braid-net/braid/internal/xp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -252,13 +251,8 @@ func (s *Sender) ping(buf []byte) ([]byte, int) {
 
 // paced returns repairs, new shards or a probe's padding, if the pace allows.
 func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
-	s.pace = max(s.pace, s.rate.RestUntil(s.now))
 	if s.pace > s.now {
 		s.deadline = min(s.deadline, s.pace)
-		return nil, 0
-	}
-	if s.rate.Squeezed(s.now) {
-		s.recall(now)
 		return nil, 0
 	}
 	if s.inFlight > s.rate.Window(s.now)+2*MaxBatch {
@@ -297,7 +291,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 // shedRepairs gives back chunks that were largely lost when the link shrank. Mending them all could take seconds, in which
 // neither the table nor their hosts would know of them, while other links have room.
 func (s *Sender) shedRepairs(now time.Time) {
-	longest, shrunk := time.Duration(xShed*1e6), 1.5
+	const longest, shrunk = 300 * time.Millisecond, 1.5
 	if s.rate.Capacity() < lane.Slow || s.now-s.shedAt < reportTime || s.rate.TimeFor(s.repairs.Len()*s.mtu.size) < longest {
 		return
 	}
@@ -536,7 +530,6 @@ func (s *Sender) report(now time.Time) {
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
 	state.Mending = s.repairs.Len() > 0 || (s.rate.Queue() > overfull && s.inFlight > wire.ChunkSize)
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
-	state.Feedback.Arriving, state.Feedback.Squeezed = s.rate.Arriving(s.now), s.rate.Squeezed(s.now)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)
 	}
@@ -544,25 +537,4 @@ func (s *Sender) report(now time.Time) {
 	advice := s.source.Report(now, state)
 	s.crowded = advice.Crowded
 	s.rate.Follow(s.now, advice)
-}
-
-var xShed, xRecall = xp.F("SHED", 300), xp.F("RECALL", 0)
-
-// recall gives back what is in flight and will take long.
-func (s *Sender) recall(now time.Time) {
-	if xRecall == 0 || s.now-s.shedAt < reportTime {
-		return
-	}
-	s.shedAt = s.now
-	var ahead int
-	for i := range s.frames.Len() {
-		f := *s.frames.At(i)
-		if f.frame == nil || f.control {
-			continue
-		}
-		ahead += (f.data - f.count) * f.size
-		if f.capacity > 2*s.rate.Capacity() && float64(ahead) > s.rate.Arriving(s.now)*xRecall/1e3 && 2*f.count < f.data {
-			s.giveBack(now, f)
-		}
-	}
 }

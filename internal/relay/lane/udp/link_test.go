@@ -2,6 +2,7 @@ package udp
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"crypto/sha256"
 	"encoding/binary"
@@ -58,12 +59,14 @@ type link struct {
 	flows  []*flow
 	lead   *lead // of the flows that are added next
 
-	free, tenantAt time.Duration
-	tokens         float64
-	tokensAt       time.Duration
-	tally          tally
-	spare          [][]byte
-	lose           func(packet []byte) bool
+	free, tenantAt   time.Duration
+	tokens           float64
+	tokensAt         time.Duration
+	darkFrom, darkTo time.Duration // the first and last packets of the present burst
+	cuts             int           // bursts for so long that a lane is meant to go down
+	tally            tally
+	spare            [][]byte
+	lose             func(packet []byte) bool
 }
 
 // tally is what the link has seen during one run.
@@ -195,13 +198,26 @@ func (l *link) forward(packet []byte, by *route, receive func([]byte)) {
 	if clear, ok := by.pass(l, size); ok && !l.policed(size) {
 		if leaves, ok := l.enqueue(l.now, size); ok {
 			l.tally.queued, l.tally.packets = l.tally.queued+leaves-l.now, l.tally.packets+1
-			if !l.bursts.Advance(leaves) {
+			if !l.dark(leaves) {
 				l.propagate(max(l.wander.Release(leaves), clear)+by.longer, packet, receive)
 			}
 			return
 		}
 	}
 	l.tally.overflow += size
+}
+
+// dark reports whether a packet that leaves at a time meets a burst of loss.
+func (l *link) dark(at time.Duration) bool {
+	if l.bursts.Advance(at) {
+		l.darkFrom, l.darkTo = cmp.Or(l.darkFrom, at), at
+		return true
+	}
+	if l.darkTo-l.darkFrom > silence {
+		l.cuts++
+	}
+	l.darkFrom, l.darkTo = 0, 0
+	return false
 }
 
 func (l *link) propagate(from time.Duration, packet []byte, receive func([]byte)) {

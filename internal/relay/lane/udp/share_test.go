@@ -172,7 +172,7 @@ func TestBearsJitterAndBurstsOfLoss(t *testing.T) {
 		l.roughen()
 		busyTrunk(l, 1, 0)
 		wantShares(t, l, l.run(15*time.Second), 0.75, 1, 0)
-		if f := l.flows[0]; f.downs > 0 || l.lead.trunk.Capacity < 0.6*l.best(l.rate) {
+		if f := l.flows[0]; f.downs > l.cuts || l.lead.trunk.Capacity < 0.6*l.best(l.rate) {
 			t.Errorf("it reports %+v, and went down %d times", f.state, f.downs)
 		}
 	})

@@ -84,11 +84,26 @@ func (l *Link) claim() float64 {
 	return l.aim() * l.whole
 }
 
-// overload returns the ratio of the rate at which a slot was sent to that at which it arrived.
-func (l *Link) overload(s *slot) float64 {
-	const most = 4 // more is an outage
-	span := mesh.SlotTime + s.Queue - l.history.at(s.Number-1).Queue
-	return float64(span) / float64(mesh.SlotTime) * s.Sent / max(l.loss.passed(s.Sent, s.Lost), s.Sent/most)
+// answer returns how much higher, in a pulse's high slot than in its low one, was the ratio of the rate sent to the rate that arrived.
+func (l *Link) answer(high, low *slot) float64 {
+	const mostLoss, mostBlur = 4, 2.5 // more loss is an outage
+	dropped := func(s *slot) float64 { return s.Sent / max(l.loss.passed(s.Sent, s.Lost), s.Sent/mostLoss) }
+	highRate, highStretch := l.betweenTimings(high)
+	lowRate, lowStretch := l.betweenTimings(low)
+	// A slow lane's timed packet is far from its slot's end, so the queue shows only a part of the step. The whole link would seem
+	// that much larger, until the claim alone kept a queue on it, which would pass for tenants'.
+	step := (high.Sent - low.Sent) / mesh.SlotTime.Seconds()
+	blur := step / min(max(highRate-lowRate, step/mostBlur), step)
+	mean, half := (highStretch+lowStretch)/2, blur*(highStretch-lowStretch)/2
+	return (mean+half)*dropped(high) - (mean-half)*dropped(low)
+}
+
+// betweenTimings returns the rate that was sent from the timed packet of the slot before to a slot's own, and how many times as long that took to arrive.
+func (l *Link) betweenTimings(s *slot) (rate, stretch float64) {
+	before := l.history.at(s.Number - 1)
+	sending := max(mesh.SlotTime-s.Early+before.Early, mesh.SlotTime/4)
+	rate = (s.Sent*float64(mesh.SlotTime-s.Early) + before.Sent*float64(before.Early)) / float64(sending) / mesh.SlotTime.Seconds()
+	return rate, float64(sending+s.Queue-before.Queue) / float64(sending)
 }
 
 // learnPulse takes a slot, and with the second half of a pulse learns from both.
@@ -139,11 +154,10 @@ func (l *Link) learnChance(low *slot) {
 
 func (l *Link) learnWhole(high, low *slot) {
 	h := &l.share
-	overHigh, overLow := l.overload(high), l.overload(low)
 	age := time.Duration(h.pulses) * pulseTime
 	keep := 1 - weight(pulseTime, min(shareMemory, age/2+priorPulses*pulseTime))
 	h.steps = keep*h.steps + (high.Sent-low.Sent)/mesh.SlotTime.Seconds()
-	h.answers = keep*h.answers + overHigh - overLow
+	h.answers = keep*h.answers + l.answer(high, low)
 	h.pulses++
 	h.delivered += (l.capacity - h.delivered) * max(1-keep, 1/float64(h.pulses+1))
 	most := l.whole * (1 + wholeGrowth*weight(pulseTime, l.trunk.RTT))

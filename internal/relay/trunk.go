@@ -68,7 +68,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		control.Muster(lanes.working)
 	}
 	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
-		Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
+		Arrivals: lanes.arrivals, Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
@@ -122,6 +122,7 @@ type laneSum struct {
 	sending         int // of those that stand by, and yet have chunks waiting
 	payload         float64
 	through         int64
+	arrivals        rate.Arrivals
 
 	ends      []mesh.LaneEnds // of the working ones, in order
 	queue     time.Duration   // the mean at the active ones' ends
@@ -138,6 +139,7 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 		sum.working++
 		sum.Rate += l.Rate
 		sum.Inbound |= l.Inbound
+		sum.arrivals.Add(feedback)
 		if n >= width {
 			if l.Wait > 0 || l.Full { // a lane may be long busy with chunks that have left its queue
 				sum.sending++

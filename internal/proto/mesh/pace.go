@@ -53,6 +53,10 @@ type Feedback struct {
 	// Bypassed says that TCP's pings get past a queue in which the lane's packets wait.
 	Bypassed bool
 
+	// Arriving is the rate at which its packets arrive just now. If it is Squeezed, the link holds them to that.
+	Arriving float64
+	Squeezed bool
+
 	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces

@@ -41,8 +41,9 @@ type stripe struct {
 	carries atomic.Bool
 
 	// These are guarded by Stripes.mu.
-	up      bool
-	through int64
+	up       bool
+	through  int64
+	arriving float64
 }
 
 // NewStripes opens the first of at most so many stripes.
@@ -95,7 +96,7 @@ func (s *stripe) Return(now time.Time, f *wire.Frame) { s.source.Return(now, f) 
 func (s *stripe) Report(now time.Time, own State) Advice {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.up, s.through = own.Up, own.Feedback.Through
+	s.up, s.through, s.arriving = own.Up, own.Feedback.Through, own.Feedback.Arriving
 	if s.place == 0 {
 		s.first = own
 	}
@@ -103,6 +104,7 @@ func (s *stripe) Report(now time.Time, own State) Advice {
 	whole.Feedback.Slots, whole.Sent, whole.Delivered = own.Feedback.Slots, own.Sent, own.Delivered
 	s.first.Feedback.Slots = nil // they were borrowed
 	for i := 1; i < s.opened; i++ {
+		whole.Feedback.Arriving += s.all[i].arriving
 		if other := &s.all[i]; other.up && other.through != 0 {
 			whole.Feedback.Through = min(cmp.Or(whole.Feedback.Through, other.through), other.through)
 		}

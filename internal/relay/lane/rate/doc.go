@@ -30,6 +30,7 @@
 //	ends.go     what is put down to the relays at its two ends
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
+//	squeeze.go  a link that has just shrunk, by the rate at which packets arrive
 //	flood.go    a link whose queue has grown to seconds
 //	share.go    the pulses
 //	way.go      whether TCP gets past a limit on UDP

@@ -77,6 +77,7 @@ type Trunk struct {
 	Clock     time.Duration // the site's
 	Through   int64         // the first slot that some lane has yet to finish
 	RTT       time.Duration
+	Arrivals  Arrivals
 	Ends      time.Duration // the mean queue in the relays at their ends. Each lane's own has been taken off its slots
 	Narrowest float64       // the least capacity of those relays; 0 unless one has been full
 	Behind    bool          // this machine has lately been too busy to keep time, which lengthens every round trip
@@ -124,6 +125,7 @@ type Link struct {
 
 	ends  ends
 	proof proof
+	slump slump
 	loss  loss
 	flood flood
 	bloat bloat
@@ -203,12 +205,14 @@ func (l *Link) Learn(t Trunk) {
 		for _, at := range []*time.Duration{&l.probe.next, &l.probe.spare, &l.fullAt, &l.restedAt, &l.bucketUntil} {
 			*at -= back
 		}
+		l.slump = slump{}
 	}
 	l.resume(t.Clock)
 	l.ends.follow(t, t.Clock-l.trunk.Clock)
 	l.trunk, l.carried = t, false
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
+	l.learnArrivals()
 	l.judge(t.Through)
 	l.watchRoundTrip()
 	l.considerProbe()
@@ -292,6 +296,7 @@ func (l *Link) learn(s sample) {
 	wasEmpty := l.empty()
 	span := s.span + l.learnQueue(s)
 	overflowed := l.learnLoss(s)
+	l.testSlump(s)
 	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
 	// Otherwise a trickle's arrivals are no measure of the link.

@@ -40,7 +40,10 @@ type Meter struct {
 	roundTrip     time.Duration // smoothed, queues included
 	queue         time.Duration
 	stalled       bool
+	skew, skewAt  time.Duration // the most that packets have lately overtaken one another by, and when they last did
 	delay, trip   time.Duration // of the last packet
+
+	arrivals arrivals
 
 	loss, packets float64
 	lostLast      bool
@@ -177,18 +180,24 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	// A far machine that was not running reads all that has waited at once, so each packet is less late
 	// than the one before. On a link that has collapsed each is later, and the second one counts.
 	queue := delay - m.base
+	if sent-m.arrivals.newest.sent > m.skew && now-m.skewAt < 5*longMemory { // of many packets the newest took the shortest route, but one alone took any
+		queue -= min(m.skew, max(queue, 0))
+	}
 	if m.stalled {
 		m.stalled = delay < m.delay && queue > m.queue+noQueue
 	} else {
 		m.stalled = queue > m.queue+stallTime
 	}
-	m.delay, m.trip = delay, trip
+	m.delay, m.trip, m.arrivals.newest = delay, trip, passage{sent, arrived}
 	if !m.stalled {
 		m.queue = queue
 		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
 		m.slots = mesh.AddSlot(m.slots, mesh.Slot{Number: m.Slot(sent), Timed: true, Queue: queue, Early: early})
 	}
 }
+
+// Overtaken takes how late the far end has lately seen packets come.
+func (m *Meter) Overtaken(now, by time.Duration) { m.skew, m.skewAt = by, now }
 
 // followBase finds the delay with no queue. Tenants may keep a queue from emptying, and the least delay then
 // jumps as an old period is dropped. The lead would take that for a queue that drained faster than any can.
@@ -208,6 +217,7 @@ func (m *Meter) Count(sent time.Duration, bytes int, arrived bool) {
 	if !arrived {
 		slot.Lost = slot.Sent
 	}
+	m.arrivals.bytes += slot.Sent - slot.Lost
 	m.slots = mesh.AddSlot(m.slots, slot)
 	// Outages and overflow lose runs of packets, which parity cannot mend. A run counts as one.
 	if !m.lostLast && !m.pace.Pulsing && m.queue < longQueue && !m.Probing(sent) {

@@ -100,6 +100,12 @@ func (l *Link) judge(through int64) {
 	for end := min(max(through, h.reached-lateSlots), h.now); h.next < end; h.next++ {
 		s := h.at(h.next)
 		s.settle(l.typical())
+		if s.Number < l.slump.through {
+			if s.Timed {
+				l.reported = s.Queue
+			}
+			continue
+		}
 		if l.probe.covers(s.Number) {
 			if !l.probeIsIn() {
 				return

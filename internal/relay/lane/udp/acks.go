@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A packet is lost once a later one has arrived; but for reorderMemory after
+	// A packet is lost once a later one has arrived; but for reorderMemory of work after
 	// the link has reordered any, once one has that was sent later by more than any has lately been overtaken.
 	// That wait is at least leastReorder, and beyond that never more than a round trip, which is what a repair takes.
 	leastReorder  = 15 * time.Millisecond
@@ -39,7 +39,8 @@ type history struct {
 	acked     time.Duration
 	stalls    int // of this machine, since the last acknowledgement
 	late      uint32
-	reordered time.Duration
+	reordered time.Duration // when a packet last came late, put forward by any rests since
+	lateBy    time.Duration
 	revived   time.Duration // when the lane last came up; what an outage lost says nothing of the link
 }
 
@@ -101,7 +102,8 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	s.lastAck, s.acked, s.stalls = number, s.now, 0
 	s.unreported[mesh.Control] += uint64(len(raw) + ipOverhead) // here, since the receiver makes no reports
 	if a.late != s.late {
-		s.late, s.reordered = a.late, s.now
+		s.late, s.reordered, s.lateBy = a.late, s.now, a.lateBy
+		s.rate.Overtaken(s.now, min(a.lateBy, s.rate.RTT()))
 	}
 	if a.newest < s.first {
 		return nil
@@ -117,7 +119,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	}
 	overtaken, reordered := newest.at, s.now-s.reordered < reorderMemory
 	if reordered {
-		overtaken -= max(min(a.lateBy*5/4, s.rate.RTT()), leastReorder)
+		overtaken -= max(min(max(a.lateBy, s.lateBy)*5/4, s.rate.RTT()), leastReorder)
 	}
 	for n, word := s.first, a.word(s.first); n <= a.newest; n++ {
 		if n%64 == 0 {
@@ -128,6 +130,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 			s.resolve(p, arrived)
 		}
 	}
+	s.rate.Acked(s.now, s.inFlight)
 	s.ports.weigh(s.now, s.rate.RoundTrip()+mesh.SlotTime)
 	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {
 		s.sent.Pop()

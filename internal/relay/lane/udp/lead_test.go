@@ -48,6 +48,7 @@ func (l *lead) decide(clock time.Duration) (probe bool) {
 	for _, s := range l.lanes {
 		if s.Up {
 			up, payload, t.RTT = up+1, s.Feedback.Payload, min(cmp.Or(t.RTT, s.RTT), s.RTT)
+			t.Arrivals.Add(s.Feedback)
 			t.Through = min(t.Through, cmp.Or(s.Feedback.Through, t.Through))
 		}
 	}

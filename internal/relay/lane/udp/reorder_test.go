@@ -2,6 +2,7 @@ package udp
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -40,6 +41,36 @@ func TestALaneFillsALinkWhoseRoutesDiffer(t *testing.T) {
 			if share < 0.9 || f.sender.rate.Loss() > 0.01 {
 				t.Fail()
 			}
+		})
+	}
+}
+
+// sprayed returns a lane at rest on a link that deals each packet to one of two routes, both ways.
+func sprayed(t *testing.T, seed uint64, skew time.Duration) (*link, *flow) {
+	l := newLink(t, 60*mbit, 60*ms)
+	l.buffer, l.rand = 50*ms, rand.New(rand.NewPCG(seed, 0))
+	f, base := l.addFlow(), l.delay
+	deal := func() { l.delay = base + time.Duration(l.rand.IntN(2))*skew }
+	l.lose = func([]byte) bool { deal(); return false }
+	f.alterAck = func(ack []byte) []byte { deal(); return ack }
+	l.run(3 * time.Second)
+	return l, f
+}
+
+func TestALinkThatSpraysPacketsIsNotCalledShared(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l, f := sprayed(t, seed, 25*ms)
+			for step := range 8 {
+				f.offer(210)
+				for range 150 {
+					if l.run(20 * ms); l.lead.trunk.Whole != 0 {
+						t.Fatalf("it is in step %d, at %v", step, l.now)
+					}
+				}
+			}
+			f.wantAll(1)
 		})
 	}
 }

@@ -255,7 +255,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.deadline = min(s.deadline, s.pace)
 		return nil, 0
 	}
-	if s.inFlight > s.rate.Window(s.now)+2*MaxBatch {
+	if s.inFlight > s.rate.Window(s.now)+2*MaxBatch || s.rate.Squeezed(s.now) {
 		return nil, 0
 	}
 	if s.drained {
@@ -270,6 +270,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	for s.fresh.Len() > 0 || s.pull(now, false) {
 		if s.fresh.Len() == 0 { // no chunk is waiting
 			return s.batch(buf, &s.control, burst)
+		}
+		if rest := s.now - max(s.lastData, s.reordered); rest > idlePing && s.reordered != 0 { // a rest says nothing against the link's reordering
+			s.reordered += rest
 		}
 		s.lastData = s.now
 		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
@@ -530,6 +533,7 @@ func (s *Sender) report(now time.Time) {
 	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
 	state.Mending = s.repairs.Len() > 0 || (s.rate.Queue() > overfull && s.inFlight > wire.ChunkSize)
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
+	state.Feedback.Arriving, state.Feedback.Squeezed = s.rate.Arriving(s.now), s.rate.Squeezed(s.now)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)
 	}

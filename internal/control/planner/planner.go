@@ -8,6 +8,7 @@
 // One call to Plan goes through these stages:
 //
 //	estimate.go              the table becomes a network of believed capacities, which with uplinks are the limits (limits.go)
+//	swing.go                 where links swing, those become what is to be expected a second later
 //	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go), their detours (detour.go) and a ring (ring.go)
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain
@@ -37,6 +38,7 @@ type Planner struct {
 	config    Config
 	version   uint64
 	estimator *estimator
+	swings    swings
 	packers   map[mesh.SiteSet]*packer
 	demand    *demandTracker
 	router    router
@@ -66,6 +68,7 @@ func (p *Planner) SetSites(sites int, jobSites mesh.SiteSet) {
 func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	rows := freshRows(table, p.config.Sites)
 	net := p.estimator.update(now, rows)
+	p.swings.forecast(now, net, rows.Busy())
 	net.lastUp = table.LastUp()
 	jobs := p.jobs(rows)
 	work := readWork(net, rows, func(from, to mesh.Site) [][]mesh.Path { return p.edgePaths(jobs, from, to) })
@@ -78,6 +81,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	for _, job := range jobs {
 		p.packers[job.Sites] = cmp.Or(warm[job.Sites], &packer{sites: job.Sites})
 		plan.Packings = append(plan.Packings, p.packers[job.Sites].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
+		plan.Packings[len(plan.Packings)-1].Ahead = p.swings.ahead()
 	}
 
 	demands := p.demand.update(now, work, p.rings(plan))

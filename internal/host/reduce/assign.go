@@ -114,7 +114,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
 			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds()
+		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {

@@ -61,6 +61,9 @@ func (s *Scheduler) Pace(now time.Time) (rate float64, latency time.Duration) {
 	return k.Rate, k.Latency
 }
 
+// Ahead returns how much more work to keep assigned than steady links would need.
+func (s *Scheduler) Ahead(now time.Time) time.Duration { return s.estimate(now).Ahead }
+
 // estimate returns the last plan's packing, or else one with no trees and a rough guess of the pace.
 func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
 	if k := s.access.Plan.Packing(s.set); k != nil && k.Rate > 0 { // only the first site is sure to get its trees

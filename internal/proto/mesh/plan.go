@@ -53,6 +53,7 @@ type Packing struct {
 	Trees   []Tree        // the mix for slices not yet assigned
 	Rate    float64       // gradient bytes a second that the links allow
 	Latency time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
+	Ahead   time.Duration // the work to keep assigned beyond what that needs, because links swing
 	// Edges has the paths of those edges of trees that pass through sites outside the packing. Any other takes its own link.
 	Edges []Route `most:"255"`
 }

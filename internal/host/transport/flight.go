@@ -88,7 +88,7 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 		t.forget(m.numbers[0])
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
-	f := &flight{message: m, Way: w, sent: now, paced: paced, jammed: p.Jammed(), shunned: p.Shuns(relay), lost: m.peer.ways.IsLost(w)}
+	f := &flight{message: m, Way: w, sent: now, paced: paced, jammed: p.Collapsed(), shunned: p.Shuns(relay), lost: m.peer.ways.IsLost(w)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	if m.Class != wire.Control {
 		m.peer.inFlight += m.size
@@ -241,7 +241,7 @@ func (t *Transport) rescue(now time.Time) {
 				if f == nil {
 					continue
 				}
-				overtaken := alternative && p.Jammed() && !f.jammed && f.message.Mode != Direct
+				overtaken := alternative && p.Collapsed() && !f.jammed && f.message.Mode != Direct
 				left := (f.Path.Shuns(f.Relay) && !f.shunned) || (f.message.peer.ways.IsLost(f.Way) && !f.lost)
 				if p.Crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
 					left = false

@@ -140,6 +140,10 @@ func (p *Path) firstWindow() float64 {
 // Jammed reports whether the path's queues are so long that it holds up more than it carries.
 func (p *Path) Jammed() bool { return p.Delay-p.Held-p.RTT/2 > JamTime }
 
+// Collapsed reports whether they are so long that what is already in them had better be sent again by another way.
+// A copy costs two links, and a link that has only slumped delivers the original about as soon.
+func (p *Path) Collapsed() bool { return p.Delay-p.Held-p.RTT/2 > 3*JamTime }
+
 // Clear reports whether the path could take a chunk without jamming. Where all links
 // are so slow that one chunk does, it would be rescued from each in turn, for ever.
 func (p *Path) Clear() bool {

@@ -38,6 +38,7 @@ type lead struct {
 	spread spread
 
 	uplinks   rate.Site
+	hauls     rate.Hauls
 	balance   load.Balance
 	shortages load.Shortages
 	movedAt   time.Time // when a row last did, at rest
@@ -66,7 +67,7 @@ func (ld *lead) widen(sites int) {
 func (ld *lead) follow(paces []mesh.Pace) {
 	copy(ld.paces, paces)
 	clear(ld.links)
-	ld.uplinks = rate.Site{}
+	ld.uplinks, ld.hauls = rate.Site{}, rate.Hauls{}
 }
 
 // toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
@@ -159,6 +160,7 @@ func (ld *lead) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(ld.written[i]) {
 			if !slices.EqualFunc(row.Links, ld.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) || !row.Work.SameJobs(ld.rows[i].Work) ||
 				!slices.Equal(row.Sick, ld.rows[i].Sick) || (!ld.member.busy && row.Unheard&^ld.rows[i].Unheard != 0) ||
+				(ld.isNear(mesh.Site(i)) && !row.SameTrials(&ld.rows[i])) ||
 				(row.Work.Busy() && !ld.member.busy) || (row.Age > hurryAge && written.Sub(ld.written[i]) > access.IdlePeriod/2) {
 				ld.member.hurry(now)
 			}
@@ -168,6 +170,12 @@ func (ld *lead) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 		}
 	}
 	return nil
+}
+
+// isNear reports whether a site is of this one's metro.
+func (ld *lead) isNear(site mesh.Site) bool {
+	l := ld.rows[ld.cfg.Site].Links[site]
+	return l.Up && l.RTT <= rate.MetroTrip
 }
 
 // noteMove hurries a probe's result to the controller. At rest it would wait for a bulletin, and its plan for the next, until the step had begun.
@@ -198,6 +206,9 @@ func (ld *lead) leadSite(now time.Time) {
 	ld.member.publishBulletin(now, ld.scratch, allSiblings)
 	if next := ld.rhythm.next; next.After(now) && !ld.member.busy {
 		ld.member.reported = minTime(now, next.Add(-access.IdlePeriod))
+	}
+	if ld.hauls.Trying() && !ld.member.busy {
+		ld.member.reportBy(now.Add(access.BusyPeriod))
 	}
 	ld.spreadTable(now, table, wire.TableOfBulletin(ld.scratch))
 }

@@ -25,6 +25,7 @@ func (ld *lead) takeFeedback(now time.Time, relay uint8, lanes []mesh.Feedback) 
 			for i := range f.Slots { // what its packets waited in relays is not the link's
 				f.Slots[i].Queue -= min(queue, max(f.Slots[i].Queue, 0))
 			}
+			ld.hauls.Whole(mesh.Site(to), f.Slots)
 			link.Take(ld.clock.read(now), f.Slots)
 			if link.Probing() && !ld.member.busy {
 				ld.member.hurry(now)
@@ -33,16 +34,17 @@ func (ld *lead) takeFeedback(now time.Time, relay uint8, lanes []mesh.Feedback) 
 	}
 }
 
-// paceTrunks completes the site's row with its uplink, and decides the rate of each link within that.
+// paceTrunks completes the site's row with its uplink and its hauls, and decides the rate of each link within those.
 func (ld *lead) paceTrunks(now time.Time, row *mesh.Row, lanes []pacing, relays mesh.Uplink) {
 	table := slices.Clone(ld.Table(now))
-	row.Uplink = table[ld.cfg.Site].Uplink
+	row.Uplink, row.Ties = table[ld.cfg.Site].Uplink, table[ld.cfg.Site].Ties
 	table[ld.cfg.Site] = *row
 	ld.uplinks.Share(ld.clock.read(now), table, ld.cfg.Site, ld.cfg.Uplink.Times(mesh.ChunkShare).Within(relays), ld.links)
-	row.Uplink = table[ld.cfg.Site].Uplink
+	ld.hauls.Share(ld.clock.read(now), table, ld.cfg.Site, ld.links)
+	*row = table[ld.cfg.Site]
 	for to, n := range lanes {
 		if n.lanes > 0 {
-			ld.paces[to] = ld.links[to].Pace(n.lanes).Times(1 / n.weight)
+			ld.paces[to] = ld.hauls.Part(mesh.Site(to), ld.links[to].Pace(n.lanes)).Times(1 / n.weight)
 		}
 	}
 }
@@ -69,6 +71,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	}
 	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
 		Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
+	state.Gauged = ld.hauls.Gauged(to)
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)

@@ -39,7 +39,7 @@ func freshRows(table mesh.Table, sites int) mesh.Table {
 		}
 		copy(row.Links, table[s].Links)
 		copy(row.Work.To, table[s].Work.To)
-		row.Work.Jobs = table[s].Work.Jobs
+		row.Work.Jobs, row.Ties = table[s].Work.Jobs, table[s].Ties
 		row.Uplink = mesh.Uplink{Out: plausibleRate(table[s].Uplink.Out), In: plausibleRate(table[s].Uplink.In)}
 		row.Links[s], row.Work.To[s] = mesh.Link{}, mesh.Backlog{}
 		for i := range row.Links {
@@ -63,7 +63,7 @@ type estimator struct {
 	updated  time.Time
 	capacity []float64 // by link; 0 until measured
 	delay    []float64
-	uplinks  []float64 // as in network
+	uplinks  []float64 // as the first of the network's bottlenecks
 }
 
 func newEstimator(sites int) *estimator {
@@ -92,7 +92,8 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	}
 	net.capacity = fillUnknown(e.capacity, 0.5, mesh.AssumedCapacity)
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
-	net.uplinks = slices.Clone(e.uplinks)
+	net.bottlenecks = slices.Clone(e.uplinks)
+	net.addHauls(rows.Hauls())
 	return net
 }
 

@@ -24,6 +24,8 @@ type jobGraph struct {
 	routes []route   // each edge's own, at from*nodes + to; nil if it has none
 	delay  []float64 // of those
 
+	carriers map[int]int // for each link that is left out, the one of its haul that carries in its place
+
 	// An edge may also take the detours that are listed, or any through the sites outside: see detour.go.
 	listed   []detour
 	outside  mesh.SiteSet
@@ -48,8 +50,9 @@ func newJobGraph(net *network, set mesh.SiteSet, listed []detour, outside mesh.S
 	n := g.nodes()
 	g.routes, g.delay = make([]route, n*n), make([]float64, n*n)
 	direct := func(from, to mesh.Site) route { return route{net.link(int(from), int(to))} }
+	g.carriers = net.carriers(set)
 	g.join(func(from, to mesh.Site) route {
-		if r := direct(from, to); net.works(r) {
+		if r := direct(from, to); net.works(r) && g.carrier(r[0]) == r[0] {
 			return r
 		}
 		return nil

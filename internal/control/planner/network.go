@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -15,12 +16,19 @@ type network struct {
 	lastUp   [mesh.MaxSites]mesh.SiteSet // as each site's row says, however old it is
 	capacity []float64                   // by link, positive; for a link that is down, a guess
 	delay    []float64                   // by link: one way, with no queue
-	// uplinks are what each site's links can carry together; 0 for no limit. They are indexed by uplinksOf.
-	uplinks []float64
+
+	// bottlenecks are what sets of links can carry together; 0 for no limit. Those are each site's links out, then each one's links in, and then hauls.
+	bottlenecks []float64
+	hauls       [][]int // their links, the first before the rest
+	haulOf      []int   // by link: its place among the bottlenecks, or 0. It is nil if there are no hauls
 }
 
-// uplinksOf returns the uplinks by which a link leaves one site and enters the other.
-func (n *network) uplinksOf(l int) [2]int { return [2]int{l / n.sites, n.sites + l%n.sites} }
+// bottlenecksOf yields those that a link passes through.
+func (n *network) bottlenecksOf(l int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		_ = yield(l/n.sites) && yield(n.sites+l%n.sites) && n.haulOf != nil && n.haulOf[l] > 0 && yield(n.haulOf[l])
+	}
+}
 
 func (n *network) link(from, to int) int { return from*n.sites + to }
 

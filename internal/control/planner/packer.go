@@ -149,7 +149,7 @@ func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
 	lim := &g.limits
 	queued, width, delayed := make([]float64, len(lim.capacity)), make([]float64, len(lim.capacity)), make([]float64, len(lim.capacity))
 	for l := range lim.rowsOf {
-		lim.addLoad(queued, route{l}, backlog[l])
+		lim.addLoad(queued, route{g.counted(l)}, backlog[l])
 		lim.addLoad(width, route{l}, net.capacity[l])
 		lim.addLoad(delayed, route{l}, net.capacity[l]*net.delay[l])
 	}

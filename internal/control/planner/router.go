@@ -123,7 +123,7 @@ func leftoverFlows(net *network, lim *limits, demands []demand, flows []flow, bu
 		return nil
 	}
 	left := *net
-	left.up, left.capacity, left.uplinks = slices.Clone(net.up), slices.Clone(net.capacity), slices.Clone(net.uplinks)
+	left.up, left.capacity, left.bottlenecks = slices.Clone(net.up), slices.Clone(net.capacity), slices.Clone(net.bottlenecks)
 	load := lim.load(flows)
 	full := func(row int) bool { return load[row] >= lim.capacity[row]*(1-leastLeftover) }
 	for l, rows := range lim.rowsOf {
@@ -133,9 +133,9 @@ func leftoverFlows(net *network, lim *limits, demands []demand, flows []flow, bu
 		used := load[rows[0]] * lim.unit
 		left.capacity[l] -= used
 		left.up[l] = !slices.ContainsFunc(rows, full)
-		for _, u := range net.uplinksOf(l) {
-			if net.uplinks[u] > 0 {
-				left.uplinks[u] = max(left.uplinks[u]-used, minCapacity)
+		for u := range net.bottlenecksOf(l) {
+			if net.bottlenecks[u] > 0 {
+				left.bottlenecks[u] = max(left.bottlenecks[u]-used, minCapacity)
 			}
 		}
 	}

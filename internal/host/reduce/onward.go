@@ -96,8 +96,8 @@ func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
-	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
-	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
+	backlog := float64(table.Waiting(a, b)) / l.Capacity
+	if from == j.rank && table[a].Uplink.Out == 0 && !table.Tied(a, b) && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()

@@ -20,7 +20,7 @@ func guess(table mesh.Table, members mesh.SiteSet) *mesh.Packing {
 		d.part[from] = mesh.Site(from)
 		for to, l := range row.Links {
 			lost := !members.Has(mesh.Site(from)) && !table.Up(mesh.Site(to), mesh.Site(from)) // its row outlives it
-			if lost || !table.Up(mesh.Site(from), mesh.Site(to)) {
+			if lost || !table.Up(mesh.Site(from), mesh.Site(to)) || table.Tied(mesh.Site(from), mesh.Site(to)) {
 				continue
 			}
 			d.capacity[from][to] = l.CapacityOrAssumed()

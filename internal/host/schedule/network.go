@@ -15,7 +15,7 @@ type network struct {
 	edges []edge // by pair of ranks
 }
 
-// pipe is a link, or one direction of a site's uplink.
+// pipe is a link, a haul, or one direction of a site's uplink.
 type pipe struct {
 	capacity float64 // as measured, so 0 if it has not been
 	backlog  float64
@@ -34,7 +34,8 @@ func newNetwork(table mesh.Table, sites []mesh.Site) network {
 		w.pipes[outOf(n, from)].capacity, w.pipes[into(n, from)].capacity = row.Uplink.Out, row.Uplink.In
 		for to, l := range row.Links {
 			backlog := float64(row.Work.To[to].Total())
-			w.pipes[from*n+to] = pipe{l.Capacity, backlog, l.RTT}
+			w.pipes[from*n+to].capacity, w.pipes[from*n+to].rtt = l.Capacity, l.RTT
+			w.pipes[pipeOf(table, mesh.Site(from), mesh.Site(to))].backlog += backlog
 			w.pipes[outOf(n, from)].backlog += backlog
 			w.pipes[into(n, to)].backlog += backlog
 		}
@@ -58,6 +59,12 @@ func newNetwork(table mesh.Table, sites []mesh.Site) network {
 func outOf(n, site int) int { return n*n + site }
 func into(n, site int) int  { return n*n + n + site }
 
+// pipeOf returns a link's own, which for those of one haul is their first's.
+func pipeOf(table mesh.Table, from, to mesh.Site) int {
+	first := table.FirstOf(mesh.Pair{From: from, To: to})
+	return int(first.From)*len(table) + int(first.To)
+}
+
 // pipesOf returns those that a chain of sites passes through, in order.
 func pipesOf(table mesh.Table, path []mesh.Site) (pipes []int) {
 	n := len(table)
@@ -66,7 +73,7 @@ func pipesOf(table mesh.Table, path []mesh.Site) (pipes []int) {
 		if table[a].Uplink.Out > 0 {
 			pipes = append(pipes, outOf(n, a))
 		}
-		pipes = append(pipes, a*n+b)
+		pipes = append(pipes, pipeOf(table, path[i-1], path[i]))
 		if table[b].Uplink.In > 0 {
 			pipes = append(pipes, into(n, b))
 		}

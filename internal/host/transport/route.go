@@ -112,7 +112,7 @@ func (t *Transport) Paths() []ways.PathUse { return t.atlas.Use() }
 // Idle reports whether a chunk for a site would leave at once by its own link, and take nothing from any other link.
 func (t *Transport) Idle(to mesh.Site) bool {
 	self, table := t.cfg.Self.Site, t.Access.Table
-	if !table.Up(self, to) || table[self].Links[to].Wait > ways.CalmWait || table[self].Uplink.Out > 0 ||
+	if !table.Up(self, to) || table[self].Links[to].Wait > ways.CalmWait || table[self].Uplink.Out > 0 || table.Tied(self, to) ||
 		t.outboxes[to].queues[wire.Collective][Edge].Len() > 0 {
 		return false
 	}

@@ -105,7 +105,7 @@ func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 		l.Capacity = l.CapacityOrAssumed()
 		p.RTT += l.RTT + 2*l.Lag
 		p.Delay += l.RTT/2 + l.Lag + l.Wait
-		backlog := float64(row.Work.To[p.Sites[i]].Total()) / l.Capacity
+		backlog := float64(table.Waiting(p.Sites[i-1], p.Sites[i])) / l.Capacity
 		if i > 1 { // the ends' uplinks are the same for every path
 			backlog = max(backlog, row.Draining())
 		}

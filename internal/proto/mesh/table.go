@@ -35,6 +35,11 @@ type Row struct {
 	// Loads has the relays that have been full, or have a queue: up to MaxLoads of them.
 	Loads []RelayLoad `most:"64"`
 
+	// Ties has its links that share a haul with another. Floods are how those are found, and none begins beside a link that is Probing.
+	Ties    []Tie   `most:"32"`
+	Floods  []Flood `most:"32"`
+	Probing SiteSet
+
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
 }
@@ -48,7 +53,7 @@ func (r *Row) Valid() bool {
 func (r Row) Moved(old Row) bool {
 	const most = 1.1
 	near := func(a, b float64) bool { return a <= most*b && b <= most*a }
-	return !near(r.Uplink.Out, old.Uplink.Out) || !near(r.Uplink.In, old.Uplink.In) ||
+	return !near(r.Uplink.Out, old.Uplink.Out) || !near(r.Uplink.In, old.Uplink.In) || !slices.Equal(r.Ties, old.Ties) ||
 		!slices.EqualFunc(r.Links, old.Links, func(a, b Link) bool { return near(a.Capacity, b.Capacity) })
 }
 

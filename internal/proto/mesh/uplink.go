@@ -47,10 +47,21 @@ func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 	const lateOneIn = 8 // of many links, a few have no fresh news
 	const quietOneIn = 4
 	queues, met := make([]time.Duration, 0, MaxSites), make([]time.Duration, 0, MaxSites)
+	hauls := make([]Pair, 0, MaxSites) // the links of one count as one
 	for far := range Site(len(t)) {
 		if from, to := ends(far); t.Up(from, to) {
-			l := &t[from].Links[to]
-			load.Rate, load.Capacity = load.Rate+l.Rate, load.Capacity+l.Capacity
+			l, first := &t[from].Links[to], t.FirstOf(Pair{from, to})
+			load.Rate += l.Rate
+			if first != (Pair{from, to}) {
+				if a, b := ends(first.To); slices.Contains(hauls, first) || first == (Pair{a, b}) {
+					continue
+				}
+				if a, b := ends(first.From); first == (Pair{a, b}) {
+					continue
+				}
+				hauls = append(hauls, first)
+			}
+			load.Capacity += l.Capacity
 			if !l.Shared() {
 				queues = append(queues, time.Duration(l.QueueMs)*time.Millisecond)
 			}

@@ -39,6 +39,8 @@
 //	uplink.go   finding an uplink by the work that passes it
 //	joint.go    finding one before there is work
 //	allot.go    dividing all sites' uplinks among their links
+//	haul.go     links of several sites that share a queue in mid-path
+//	trial.go    finding which do
 //
 // Rates are bytes a second as the link counts them, headers included. Times are durations
 // since any start. Nothing here is safe for concurrent use.

@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -34,8 +35,8 @@ func (s *Site) probeJointly(row *mesh.Row, all []*Link, may bool) {
 	links, sum, unready := make([]*Link, 0, mesh.MaxSites), 0.0, 0
 	for to, l := range all {
 		switch {
-		case l == nil || !row.Links[to].Up || l.carried:
-		case l.Probing() && l.probe.joint != nil:
+		case l == nil || !row.Links[to].Up || l.carried || l.trunk.Gauged:
+		case l.Probing() && slices.Contains(j.results, l.probe.joint):
 			return
 		case l.Probing():
 			unready++

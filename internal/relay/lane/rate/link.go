@@ -83,6 +83,7 @@ type Trunk struct {
 	Sized     float64       // the rate that all its lanes together are meant for; 0 if that is not known
 	Busy      bool          // some site has work
 	Soon      bool          // a step is about to begin
+	Gauged    bool          // another link measures its haul
 	Turn      int           // the slots by which to put off a probe, so that it measures this link and not the site's uplink
 }
 

@@ -118,7 +118,7 @@ func (l *Link) considerProbe() {
 		l.become(own)
 	}
 	switch {
-	case l.awaitsProbe(), l.bloat.since != 0:
+	case l.awaitsProbe(), l.bloat.since != 0, l.trunk.Gauged:
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()

@@ -64,7 +64,7 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Open
 	var furthest float64
 	twoHops := math.Inf(1)
 	for rank := range n {
-		choice = append(choice, Star(rank, n))
+		choice = append(choice, starOfMetros(s.access.Table, s.sites, rank, starsUp))
 		furthest, twoHops = max(furthest, t.delay(0, rank)), min(twoHops, t.finish(choice[rank], 0, false))
 	}
 	for range openingParts {

@@ -51,6 +51,7 @@ type Path struct {
 	Back     float64           // and of the narrowest in the other direction
 	Share    float64           // the least that a link has for each pair of sites that needs it
 	Rate     float64           // this host's part of the planned rate, or else of the capacity
+	Tied     bool              // one of its links shares a haul whose trees another carries
 	planned  [purposes]float64 // the last planned rates
 
 	Flights  fifo.Queue[Departure] // in order of sending, but for those given more time; some have landed
@@ -97,7 +98,7 @@ func (p *Path) Paced(now time.Time, class wire.Class) bool { return !p.paces[cla
 func (p *Path) Full() bool { return float64(p.inFlight) >= p.window || p.Brimful() }
 
 func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
-	p.Share = math.MaxUint32
+	p.Share, p.Tied = math.MaxUint32, false
 	p.RTT, p.Delay, p.Backlog, p.Capacity, p.Back = 0, 0, 0, math.MaxUint32, math.MaxUint32
 	for i := 1; i < len(p.Sites); i++ {
 		row := table[p.Sites[i-1]]
@@ -109,7 +110,7 @@ func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 		if i > 1 { // the ends' uplinks are the same for every path
 			backlog = max(backlog, row.Draining())
 		}
-		p.Backlog += Seconds(backlog)
+		p.Backlog, p.Tied = p.Backlog+Seconds(backlog), p.Tied || table.Tied(p.Sites[i-1], p.Sites[i])
 		p.Capacity = min(p.Capacity, l.Capacity)
 		p.Share = min(p.Share, l.Capacity/float64(max(crowds.pairs[p.Sites[i-1]][p.Sites[i]], 1)))
 		p.Back = min(p.Back, table[p.Sites[i]].Links[p.Sites[i-1]].CapacityOrAssumed())

@@ -34,7 +34,7 @@ func HardKinds() (names []string) {
 	return names
 }
 
-// Hard invents a network of 2 to 8 sites that is hard for Braid, always the same one for a seed. Seeds take the HardKinds
+// Hard invents a network of 2 to 9 sites that is hard for Braid, always the same one for a seed. Seeds take the HardKinds
 // in turn, and the scenario is named after its kind. Faults name machines, so run it with its own numbers of them.
 func Hard(seed uint64) *Scenario {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0x68617264))}
@@ -164,32 +164,59 @@ func (g *generator) addBlinks() {
 	}
 }
 
-// splitMetros gives one site or two a neighbour. All links between two metros share the capacity that one had.
+// splitMetros gives up to three sites one neighbour or two. Most often all links between two metros share the capacity that one had.
+// Otherwise each sender has a haul of its own, or each link is independent, and those divide it.
 func (g *generator) splitMetros() {
-	const metroRTTMs, metroMbps = 2, 100e3
+	const metroMbps, mostSites = 100e3, 9
 	hauls, metros := g.Links, map[string][]string{}
 	g.Links = nil
 	for _, site := range g.Sites {
 		metros[site.Name] = []string{site.Name}
 	}
-	for _, i := range g.Perm(len(g.Sites))[:1+g.IntN(2)] {
-		near, name := g.Sites[i], g.Sites[i].Name
-		near.Name += "-b"
-		g.Sites, metros[name] = append(g.Sites, near), append(metros[name], near.Name)
-		g.Links = append(g.Links, Link{From: name, To: near.Name, RTTMs: metroRTTMs, Mbps: Trace{{Mbps: metroMbps}}},
-			Link{From: near.Name, To: name, RTTMs: metroRTTMs, Mbps: Trace{{Mbps: metroMbps}}})
+	for _, i := range g.Perm(len(g.Sites))[:1+g.IntN(min(len(g.Sites), 3))] {
+		near, name, rtt := g.Sites[i], g.Sites[i].Name, g.oneOf(1, 2, 5)
+		for _, suffix := range []string{"-b", "-c"}[:min(1+g.IntN(2), mostSites-len(g.Sites))] {
+			near.Name = name + suffix
+			for _, other := range metros[name] {
+				g.Links = append(g.Links, Link{From: other, To: near.Name, RTTMs: rtt, Mbps: Trace{{Mbps: metroMbps}}},
+					Link{From: near.Name, To: other, RTTMs: rtt, Mbps: Trace{{Mbps: metroMbps}}})
+			}
+			g.Sites, metros[name] = append(g.Sites, near), append(metros[name], near.Name)
+		}
 	}
 	for _, haul := range hauls {
 		senders, receivers := metros[haul.From], metros[haul.To]
-		if len(senders)*len(receivers) > 1 {
-			haul.Via = haul.From + "-" + haul.To
-			g.Bottlenecks = append(g.Bottlenecks, Bottleneck{Name: haul.Via, Mbps: haul.Mbps})
-			haul.Mbps = Trace{{Mbps: haul.Mbps.Peak()}}
-		}
-		for _, haul.From = range senders {
-			for _, haul.To = range receivers {
-				g.Links = append(g.Links, haul)
+		switch sort := g.Float64(); {
+		case sort < 0.7:
+			g.addHaul(haul, senders, receivers, 1)
+		case sort < 0.85:
+			for sender := range slices.Chunk(senders, 1) {
+				g.addHaul(haul, sender, receivers, len(senders))
 			}
+		default:
+			for sender := range slices.Chunk(senders, 1) {
+				for receiver := range slices.Chunk(receivers, 1) {
+					g.addHaul(haul, sender, receiver, len(senders)*len(receivers))
+				}
+			}
+		}
+	}
+}
+
+// addHaul links some senders to some receivers, through one of so many parts of a link's capacity.
+func (g *generator) addHaul(haul Link, senders, receivers []string, parts int) {
+	haul.Mbps = slices.Clone(haul.Mbps)
+	for i, p := range haul.Mbps {
+		haul.Mbps[i].Mbps = math.Ceil(p.Mbps / float64(parts))
+	}
+	if len(senders)*len(receivers) > 1 {
+		haul.Via = senders[0] + "-" + receivers[0]
+		g.Bottlenecks = append(g.Bottlenecks, Bottleneck{Name: haul.Via, Mbps: haul.Mbps})
+		haul.Mbps = Trace{{Mbps: haul.Mbps.Peak()}}
+	}
+	for _, haul.From = range senders {
+		for _, haul.To = range receivers {
+			g.Links = append(g.Links, haul)
 		}
 	}
 }

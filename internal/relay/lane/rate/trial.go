@@ -232,6 +232,9 @@ func (t *try) endFlood(clock time.Duration, l *Link, hasHaul bool) {
 	if filled && queue >= leastFloodQueue {
 		t.flood.QueueMs = uint8(min(queue.Milliseconds(), math.MaxUint8))
 	}
+	if t.flood.QueueMs > 0 && t.floods == 0 { // what its neighbours' first probes did to its own may have looked like a bucket
+		l.bucket, l.bucketUntil = 0, 0
+	}
 	if (t.flood.QueueMs > 0 || arrived > l.capacity) && !l.hasBucket() && !l.pulsing() {
 		l.setCapacity(arrived)
 		l.peak, l.proof.most, l.whole = max(l.peak, l.capacity), max(l.proof.most, l.capacity), l.capacity

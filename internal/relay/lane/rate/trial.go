@@ -20,12 +20,12 @@ const (
 	floodSpacing = 3
 	// A listener sends two packets a slot on each lane, from listenBefore slots before the flood's second until the one after it.
 	listenBefore = 3
-	// Links take turns: each waits for floodTurn of quiet for every untied one before it.
-	floodTurn = 250 * time.Millisecond
+	// Links take turns: each waits for floodTurn of quiet for every untied one before it. Those that have shown nothing yet go first.
+	floodTurn = 100 * time.Millisecond
 	// A link floods twice, then after firstRetry, and then four times as seldom each time. One that others are tied to floods every tiedRetry.
 	firstRetry, tiedRetry, lastRetry = 4 * time.Second, time.Minute, 15 * time.Minute
 	// A result is told for resultLife, and awaited for resultWait.
-	resultLife, resultWait = time.Second, 2 * time.Second
+	resultLife, resultWait = 3 * time.Second, 2 * time.Second
 	// A flood is at againGain times a capacity that is known, and never at more than mostFloodGain times what is believed.
 	againGain, mostFloodGain = 1.7, 16
 	// leastFloodQueue can be told from a busy machine.
@@ -48,10 +48,11 @@ type try struct {
 	due, quietSince time.Duration
 	floods, misses  int // that showed something, and that did not fill the link
 
-	flood  mesh.Flood
-	result *jointResult // while it is flooding
-	slot   int64        // the second of that flood, or of the one that it listens for
-	toldAt time.Duration
+	flood   mesh.Flood
+	result  *jointResult // while it is flooding
+	slot    int64        // the second of that flood, or of the one that it listens for
+	toldAt  time.Duration
+	arrived float64 // of the last
 
 	listening bool
 	heard     mesh.Pair // the flood's link, and its serial
@@ -171,9 +172,11 @@ func (h *Hauls) mayFlood(table mesh.Table, near *metros, own mesh.Pair, others [
 	if h.at < t.due && t.due-h.at <= lastRetry || l.pulsing() || l.bloat.since != 0 {
 		return false
 	}
-	wait := decideTime
+	var wait time.Duration
 	for _, o := range others {
-		if table.FirstOf(o) == o && near.turn(o) < near.turn(own) {
+		f, told := floodOn(table, o)
+		fresh, ownFresh := (!told || f.QueueMs == 0) && table.Haul(o) == nil, t.floods == 0
+		if table.FirstOf(o) == o && ((fresh && !ownFresh) || (fresh == ownFresh && near.turn(o) < near.turn(own))) {
 			wait += floodTurn
 		}
 	}
@@ -217,8 +220,8 @@ func (h *Hauls) beginFlood(table mesh.Table, own mesh.Pair, others []mesh.Pair, 
 	}
 	h.serial, h.lastSlot = h.serial+1, max(now+floodNotice, h.lastSlot+floodSpacing)
 	rate := againGain * l.capacity
-	if t.floods == 0 || t.misses > 0 { // links that were first measured at the same moment have each found only a part of their haul
-		rate = min(firstGain*widest(table, own, others)/l.yield, mostFloodGain*l.capacity)
+	if t.floods == 0 || t.misses > 0 || table.Haul(own) == nil { // links that were measured at the same moment have each found only a part of their haul
+		rate = min(firstGain*max(widest(table, own, others), t.arrived)/l.yield, mostFloodGain*l.capacity)
 	}
 	t.flood, t.slot, t.result = mesh.Flood{To: own.To, Serial: h.serial}, h.lastSlot, &jointResult{offered: math.Inf(1)}
 	l.probe.Probe, l.probe.joint = mesh.Probe{Slot: t.slot, LeadIn: mesh.SlotTime, Length: mesh.SlotTime, Rate: l.limited(rate)}, t.result
@@ -228,11 +231,11 @@ func (h *Hauls) beginFlood(table mesh.Table, own mesh.Pair, others []mesh.Pair, 
 func (t *try) endFlood(clock time.Duration, l *Link, hasHaul bool) {
 	queue, _ := l.queueIn(t.slot-1, t.slot)
 	arrived, filled := t.result.arrived/l.yield, t.result.slowed && t.result.arrived > 0
-	t.flood.Done, t.toldAt, t.result = true, clock, nil
+	t.flood.Done, t.toldAt, t.arrived, t.result = true, clock, t.result.arrived, nil
 	if filled && queue >= leastFloodQueue {
 		t.flood.QueueMs = uint8(min(queue.Milliseconds(), math.MaxUint8))
 	}
-	if t.flood.QueueMs > 0 && t.floods == 0 { // what its neighbours' first probes did to its own may have looked like a bucket
+	if t.flood.QueueMs > 0 { // a bucket would have let it through. What its neighbours did to the link may have looked like one
 		l.bucket, l.bucketUntil = 0, 0
 	}
 	if (t.flood.QueueMs > 0 || arrived > l.capacity) && !l.hasBucket() && !l.pulsing() {
@@ -315,7 +318,8 @@ func (h *Hauls) conclude(table mesh.Table, own mesh.Pair, l *Link) {
 	case made == 0:
 	case calm > 0 && before < met/4 && met > max(made/3, leastFloodQueue*2/3) && met < 3*made/2+noQueue:
 		// Another site's flood may have filled an uplink at that moment, but hardly twice.
-		if t.seconded == t.heard || table[own.From].Uplink.Out+table[own.To].Uplink.In == 0 {
+		open := (own.From == t.heard.From || table[own.From].Uplink.Out == 0) && (own.To == t.heard.To || table[own.To].Uplink.In == 0)
+		if open || t.seconded == t.heard {
 			m.tied, m.first, m.apart = true, t.heard, 0
 		}
 		t.seconded = t.heard

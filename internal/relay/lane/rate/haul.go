@@ -72,9 +72,8 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 		l.part.allowed /= m.share
 		gauge := gaugeOf(table, haul)
 		if m.gauged = gauge != own; m.gauged {
-			told := table[gauge.From].Links[gauge.To]
-			l.adopt(told)
-			row.Links[to].Capacity, row.Links[to].Whole = l.capacity*l.yield, told.Whole
+			l.adopt(table[gauge.From].Links[gauge.To])
+			row.Links[to].Capacity = l.capacity * l.yield
 		}
 	}
 }
@@ -129,7 +128,7 @@ func backlogOf(table mesh.Table, link mesh.Pair) float64 {
 
 // gaugeOf returns the earliest of a haul's links that has a fair part of its work.
 func gaugeOf(table mesh.Table, haul []mesh.Pair) mesh.Pair {
-	const fair = 0.4
+	const fair = 0.25
 	rateOf := func(link mesh.Pair) float64 { return table[link.From].Links[link.To].Rate }
 	most := rateOf(slices.MaxFunc(haul, func(a, b mesh.Pair) int { return cmp.Compare(rateOf(a), rateOf(b)) }))
 	if most < restShare*table[haul[0].From].Links[haul[0].To].Capacity/float64(len(haul)) {
@@ -158,12 +157,9 @@ func (l *Link) adopt(told mesh.Link) {
 	l.setCapacity(told.Capacity / l.yield)
 	l.peak, l.proof.most = max(l.peak, l.capacity), max(l.proof.most, l.capacity)
 	l.sightings, l.probe.again = 0, false
-	if !told.Shared() {
+	if !told.Shared() || l.mode != shared { // tenants are not taken on trust, or links would keep passing a false one back and forth
 		l.become(own)
-		return
 	}
-	l.whole = told.Whole / l.yield
-	l.become(shared)
 }
 
 // Gauged reports whether another link measures the haul of that to a site.

@@ -21,6 +21,8 @@ const (
 	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
+	// lastResort is the toll of an edge that only a member with no other way should take.
+	lastResort = 100
 )
 
 // leafLoad is a little more than the once that a leaf passes each slice. A host with no time for that passes no result on.
@@ -52,6 +54,8 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			at, planned := j.crossing(now, arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			switch {
 			case planned:
+			case j.host.access.Table.Tied(j.sites[newest], j.sites[rank]): // its haul is planned on another link
+				at += lastResort
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:

@@ -203,7 +203,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
 	for _, p := range r.Detours {
-		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || (!p.Tied && t.atlas.HasSpare(now, p.Sites[1]))) {
+		if p.Tied && q.messages[0].Mode == Edge {
+			continue
+		}
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

@@ -32,6 +32,7 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 		m.Gauge("link_rate_bytes_per_second", "What the link carries now.", config.BytesPerSecond(l.RateMbps), link...)
 		m.Gauge("link_rtt_seconds", "The link's round trip with no queue.", l.RTTMs/1e3, link...)
 		m.Flag("link_shared", "Whether other tenants fill the link.", l.Shared, link...)
+		m.Flag("link_on_haul", "Whether the link shares its capacity with others between the same two metros.", l.Haul != "", link...)
 		m.Gauge("link_share_ratio", "The part of the link that Braid gets when it pushes; 1 if it is not shared.", l.Share, link...)
 		m.Gauge("link_loss_ratio", "The share of the link's packets lost at random.", l.LossPct/100, link...)
 	}

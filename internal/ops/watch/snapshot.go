@@ -71,6 +71,8 @@ type Link struct {
 	LossPct      float64 `json:"loss_pct"`
 	Shared       bool    `json:"shared"` // other tenants fill it, and the capacity is only Braid's part
 	Share        float64 `json:"share"`  // that part; 1 if it is not shared
+	// Haul names the long haul whose capacity it shares with other links, by one of them, as in "dublin-a>tokyo-b".
+	Haul string `json:"haul,omitempty"`
 }
 
 // Route is how one site pair's streams and rings are split.
@@ -120,6 +122,9 @@ func (s Sight) Snapshot() Snapshot {
 			if l := s.Table[from].Links[to]; s.known(from, to) {
 				link := Link{From: s.name(from), To: s.name(to), Up: s.up(from, to), CapacityMbps: mbps(l.Capacity), RTTMs: milliseconds(l.RTT),
 					Shared: l.Shared(), Share: l.Share()}
+				if haul := s.Table.Haul(mesh.Pair{From: from, To: to}); haul != nil {
+					link.Haul = s.name(haul[0].From) + ">" + s.name(haul[0].To)
+				}
 				if link.Up {
 					link.Full, link.Lanes, link.RateMbps, link.WaitMs, link.LossPct = l.Full, int(l.Width), mbps(l.Rate), milliseconds(l.Wait), 100*l.Loss
 				}

@@ -87,7 +87,7 @@ func (t Table) Waiting(from, to Site) (bytes uint64) {
 	return bytes
 }
 
-// Bottleneck is a set of links with one capacity: an uplink in one direction, or a haul.
+// Bottleneck is a set of links with one capacity.
 type Bottleneck struct {
 	Capacity float64
 	Links    []Pair

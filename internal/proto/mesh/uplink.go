@@ -47,19 +47,18 @@ func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 	const lateOneIn = 8 // of many links, a few have no fresh news
 	const quietOneIn = 4
 	queues, met := make([]time.Duration, 0, MaxSites), make([]time.Duration, 0, MaxSites)
-	hauls := make([]Pair, 0, MaxSites) // the links of one count as one
+	firsts := make([]Pair, 0, MaxSites)
+	ties := slices.ContainsFunc(t, func(r Row) bool { return len(r.Ties) > 0 })
 	for far := range Site(len(t)) {
 		if from, to := ends(far); t.Up(from, to) {
-			l, first := &t[from].Links[to], t.FirstOf(Pair{from, to})
+			l := &t[from].Links[to]
 			load.Rate += l.Rate
-			if first != (Pair{from, to}) {
-				if a, b := ends(first.To); slices.Contains(hauls, first) || first == (Pair{a, b}) {
+			if ties { // the links of one haul count as one
+				first := t.FirstOf(Pair{from, to})
+				if slices.Contains(firsts, first) {
 					continue
 				}
-				if a, b := ends(first.From); first == (Pair{a, b}) {
-					continue
-				}
-				hauls = append(hauls, first)
+				firsts = append(firsts, first)
 			}
 			load.Capacity += l.Capacity
 			if !l.Shared() {

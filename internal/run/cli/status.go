@@ -148,6 +148,9 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 		} else if l.Shared {
 			state = fmt.Sprintf("up, shared: %.0f%% ours", 100*l.Share)
 		}
+		if l.Haul != "" {
+			state += ", haul " + l.Haul
+		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%.0f\t%.0f\t%.1f ms\t%.1f%%\t%d\n", l.From, l.To, state, l.RateMbps, l.CapacityMbps, l.RTTMs, l.LossPct, l.Lanes)
 	}
 	fmt.Fprint(w, "\nSITE\tBUILD\tPROTOCOL\tNODES\n")

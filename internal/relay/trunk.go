@@ -25,7 +25,7 @@ func (ld *lead) takeFeedback(now time.Time, relay uint8, lanes []mesh.Feedback) 
 			for i := range f.Slots { // what its packets waited in relays is not the link's
 				f.Slots[i].Queue -= min(queue, max(f.Slots[i].Queue, 0))
 			}
-			ld.hauls.Whole(mesh.Site(to), f.Slots)
+			ld.hauls.Whole(mesh.Site(to), link, f.Slots)
 			link.Take(ld.clock.read(now), f.Slots)
 			if link.Probing() && !ld.member.busy {
 				ld.member.hurry(now)

@@ -172,5 +172,4 @@ func TestStreamsOfSeveralSitesShareAHaulWithoutFloodingIt(t *testing.T) {
 	m.expect(sent[mesh.Repair]+sent[mesh.Resent] < sent[mesh.First]/30, "the haul overflowed: %v", sent.ByName())
 	l := m.table()[0].Links[3]
 	m.expect(!l.Shared() && math.Abs(l.Capacity/haulRate-mesh.ChunkShare) < 0.25, "afterwards the haul is believed to be %+v", l)
-	t.Log(pace, sent.ByName())
 }

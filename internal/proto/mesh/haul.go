@@ -17,6 +17,22 @@ type Tie struct {
 	First Pair
 }
 
+// HaulUse is what a row's link to a site has lately sent into its haul, as a share of that. Link.Rate counts whole chunks, which is too coarse.
+type HaulUse struct {
+	To      Site
+	Percent uint8
+}
+
+// UseOf returns a link's, as a share.
+func (t Table) UseOf(link Pair) float64 {
+	for _, use := range t[link.From].Uses {
+		if use.To == link.To {
+			return float64(use.Percent) / 100
+		}
+	}
+	return 0
+}
+
 // Flood announces a burst on a row's link, so that links nearby can listen for its queue.
 type Flood struct {
 	To      Site

@@ -36,8 +36,9 @@ type Row struct {
 	Loads []RelayLoad `most:"64"`
 
 	// Ties has its links that share a haul with another. Floods are how those are found, and none begins beside a link that is Probing.
-	Ties    []Tie   `most:"32"`
-	Floods  []Flood `most:"32"`
+	Ties    []Tie     `most:"32"`
+	Uses    []HaulUse `most:"32"`
+	Floods  []Flood   `most:"32"`
 	Probing SiteSet
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.

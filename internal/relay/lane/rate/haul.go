@@ -2,6 +2,7 @@ package rate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,10 +14,13 @@ import (
 // One of them, the gauge, measures and probes the haul, and the others take its word. See journal/hauls.md.
 
 const (
-	// All may begin work at once, and hear of it only a round of gossip later. So a share takes shareRise to grow from nothing to all.
-	shareRise = 200 * time.Millisecond
+	// All may begin work at once, and hear of it only a round of gossip later. So a share follows its due within shareRise,
+	// but is never more than shareBand times it.
+	shareRise, shareBand = 120 * time.Millisecond, 1.25
 	// evenShare of the haul's backlog is added to each link's, so that one with a single chunk need not wait for the rest.
 	evenShare = 0.1
+	// A haul is contested while it carries so many times what a link does.
+	contested = 1.25
 	// A tie is dropped once the first has kept its queue for untieTime, and the link has met none of it.
 	untieTime = 1500 * time.Millisecond
 )
@@ -36,7 +40,12 @@ type hauled struct {
 
 	gauged bool    // another link measures for it
 	share  float64 // 0 if it has no haul
-	whole  float64 // what all the haul's links are sending, over what this one is
+	had    float64 // the same, when the packets that are now being reported were sent
+	// use is the part of the haul that it sends. sent has the bytes of the slots since reached.
+	use, sent  float64
+	reached    int64
+	measuredAt time.Duration
+	whole      float64 // what all the haul's links are sending, over what this one is
 }
 
 // Share brings the ties and floods in the site's own row up to date, and gives each link its share of its haul.
@@ -53,7 +62,7 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 	elapsed := min(max(clock-h.at, 0), decideTime)
 	h.at = clock
 	h.try(table, site, links)
-	row.Ties = nil
+	row.Ties, row.Uses = nil, nil
 	for to := range mesh.Site(len(links)) {
 		if m := &h.links[to]; m.tied && m.holds(table, mesh.Pair{From: site, To: to}, elapsed) {
 			row.Ties = append(row.Ties, mesh.Tie{To: to, First: m.first})
@@ -62,16 +71,26 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 		}
 	}
 	for to, l := range links {
-		own, m := mesh.Pair{From: site, To: mesh.Site(to)}, &h.links[to]
-		haul := table.Haul(own)
+		if m := &h.links[to]; l != nil && m.share > 0 {
+			if m.measure(clock, l); m.use >= 0.01 {
+				row.Uses = append(row.Uses, mesh.HaulUse{To: mesh.Site(to), Percent: uint8(min(100*m.use, math.MaxUint8))})
+			}
+		}
+	}
+	for to, l := range links {
+		self, m := mesh.Pair{From: site, To: mesh.Site(to)}, &h.links[to]
+		haul := table.Haul(self)
 		if l == nil || l.carried || haul == nil {
-			m.gauged, m.share, m.whole = false, 0, 0
+			*m = hauled{tied: m.tied, first: m.first, apart: m.apart}
 			continue
 		}
-		m.divide(table, haul, own, elapsed)
+		m.divide(table, haul, self, elapsed)
 		l.part.allowed /= m.share
+		if l.mode == testing && m.whole > contested { // its pulses would find the haul's other links
+			l.become(own)
+		}
 		gauge := gaugeOf(table, haul)
-		if m.gauged = gauge != own; m.gauged {
+		if m.gauged = gauge != self; m.gauged {
 			l.adopt(table[gauge.From].Links[gauge.To])
 			row.Links[to].Capacity = l.capacity * l.yield
 		}
@@ -79,11 +98,11 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 }
 
 // holds reports whether the link's tie still does.
-func (m *hauled) holds(table mesh.Table, own mesh.Pair, elapsed time.Duration) bool {
+func (m *hauled) holds(table mesh.Table, self mesh.Pair, elapsed time.Duration) bool {
 	if int(max(m.first.From, m.first.To)) >= len(table) || !table.Up(m.first.From, m.first.To) || table.FirstOf(m.first) != m.first {
 		return false
 	}
-	first, met := table[m.first.From].Links[m.first.To], time.Duration(table[own.From].Links[own.To].QueueMs)*time.Millisecond
+	first, met := table[m.first.From].Links[m.first.To], time.Duration(table[self.From].Links[self.To].QueueMs)*time.Millisecond
 	switch queue := time.Duration(first.QueueMs) * time.Millisecond; {
 	case met >= noQueue:
 		m.apart = 0
@@ -93,60 +112,75 @@ func (m *hauled) holds(table mesh.Table, own mesh.Pair, elapsed time.Duration) b
 	return m.apart < untieTime
 }
 
-// shareOf returns the part of a haul that one of its links may use. All are entitled to it by their backlogs, and it has what the others leave.
-func shareOf(table mesh.Table, haul []mesh.Pair, own mesh.Pair) float64 {
-	var backlog, used float64
+// shareOf returns the part of a haul that one of its links may use. Those that have work are entitled to it by their backlogs, and it has what the others leave.
+func shareOf(table mesh.Table, haul []mesh.Pair, self mesh.Pair) float64 {
+	var backlog, used, working float64
 	for _, link := range haul {
-		l := &table[link.From].Links[link.To]
-		backlog, used = backlog+backlogOf(table, link), used+l.Rate/l.CapacityOrAssumed()
+		bytes := backlogOf(table, link)
+		backlog, used = backlog+bytes, used+table.UseOf(link)
+		if bytes > 0 || link == self {
+			working++
+		}
 	}
-	n := float64(len(haul))
 	if backlog == 0 && used < restShare { // planned work takes the first, and any other work may take all at once
-		if own == haul[0] {
+		if self == haul[0] {
 			return 1
 		}
-		return 1 / n
+		return 1 / float64(len(haul))
 	}
 	even, share := evenShare*backlog+chunksWeight, 1.0
+	entitled := func(link mesh.Pair) float64 { return (backlogOf(table, link) + even) / (backlog + working*even) }
 	for _, link := range haul {
-		if l, bytes := &table[link.From].Links[link.To], backlogOf(table, link); link != own {
-			wanted := l.Rate
-			if l.Wait > 0 {
-				wanted += bytes / shareRise.Seconds()
-			}
-			share -= min(wanted/l.CapacityOrAssumed(), (bytes+even)/(backlog+n*even))
+		if link != self {
+			share -= min(table.UseOf(link)+backlogOf(table, link)/shareRise.Seconds()/table[link.From].Links[link.To].CapacityOrAssumed(), entitled(link))
 		}
 	}
-	return share
+	return max(share, entitled(self)/2)
 }
 
+// backlogOf counts what hosts have for a link, and what waits for it in relays.
 func backlogOf(table mesh.Table, link mesh.Pair) float64 {
 	row := &table[link.From]
 	l := &row.Links[link.To]
-	return float64(row.Work.To[link.To].Total()) + l.Rate*l.Wait.Seconds()
+	wait := max(l.Wait-time.Duration(l.QueueMs+2)*time.Millisecond, 0)
+	return float64(row.Work.To[link.To].Total()) + max(table.UseOf(link), restShare)*l.Capacity*wait.Seconds()
 }
 
 // gaugeOf returns the earliest of a haul's links that has a fair part of its work.
 func gaugeOf(table mesh.Table, haul []mesh.Pair) mesh.Pair {
-	const fair = 0.25
-	rateOf := func(link mesh.Pair) float64 { return table[link.From].Links[link.To].Rate }
-	most := rateOf(slices.MaxFunc(haul, func(a, b mesh.Pair) int { return cmp.Compare(rateOf(a), rateOf(b)) }))
-	if most < restShare*table[haul[0].From].Links[haul[0].To].Capacity/float64(len(haul)) {
+	const fair = 0.4
+	most := table.UseOf(slices.MaxFunc(haul, func(a, b mesh.Pair) int { return cmp.Compare(table.UseOf(a), table.UseOf(b)) }))
+	if most < restShare {
 		return haul[0]
 	}
-	return haul[max(slices.IndexFunc(haul, func(link mesh.Pair) bool { return rateOf(link) >= fair*most }), 0)]
+	return haul[slices.IndexFunc(haul, func(link mesh.Pair) bool { return table.UseOf(link) >= fair*most })]
 }
 
-// divide follows what the links of a haul are sending, and gives this one its share.
-func (m *hauled) divide(table mesh.Table, haul []mesh.Pair, own mesh.Pair, elapsed time.Duration) {
-	l, others := &table[own.From].Links[own.To], 0.0
+// measure follows what the link is sending.
+func (m *hauled) measure(clock time.Duration, l *Link) {
+	span := time.Duration(l.history.reached-m.reached) * mesh.SlotTime
+	if span <= 0 && (clock-m.measuredAt).Abs() < 2*decideTime {
+		return
+	}
+	span = min(max(span, mesh.SlotTime), slowMemory)
+	m.use += (m.sent/span.Seconds()/l.capacity - m.use) * weight(span, decideTime)
+	m.sent, m.reached, m.measuredAt = 0, l.history.reached, clock
+}
+
+// divide gives the link its share of a haul.
+func (m *hauled) divide(table mesh.Table, haul []mesh.Pair, self mesh.Pair, elapsed time.Duration) {
+	var others float64
 	for _, link := range haul {
-		if link != own {
-			others += table[link.From].Links[link.To].Rate
+		if link != self {
+			others += table.UseOf(link)
 		}
 	}
-	m.share = min(shareOf(table, haul, own), cmp.Or(m.share, 1)+float64(elapsed)/float64(shareRise))
-	m.whole = 1 + others/max(l.Rate, m.share*l.CapacityOrAssumed()/2)
+	due := shareOf(table, haul, self)
+	m.share, m.had = cmp.Or(m.share, due), cmp.Or(m.had, due)
+	m.share = min(m.share+(due-m.share)*weight(elapsed, shareRise), shareBand*due)
+	m.had += (m.share - m.had) * weight(elapsed, table[self.From].Links[self.To].RTT/2)
+	// The others are taken to have sent no more than their shares. If they did send more, the haul seems the smaller, and all slow down.
+	m.whole = min(1/m.had, 1+shareBand*others/max(m.use, m.had/2))
 }
 
 // adopt takes another link's word for the haul.
@@ -166,10 +200,13 @@ func (l *Link) adopt(told mesh.Link) {
 func (h *Hauls) Gauged(to mesh.Site) bool { return h.links[to].gauged }
 
 // Whole changes what a lane has reported into what has passed its whole haul.
-func (h *Hauls) Whole(to mesh.Site, slots []mesh.Slot) {
-	for i := range slots {
-		whole := cmp.Or(h.links[to].whole, 1)
-		slots[i].Sent, slots[i].Lost = slots[i].Sent*whole, slots[i].Lost*whole
+func (h *Hauls) Whole(to mesh.Site, l *Link, slots []mesh.Slot) {
+	m := &h.links[to]
+	for i := 0; i < len(slots) && m.share > 0; i++ {
+		if !l.probe.covers(slots[i].Number) {
+			m.sent += slots[i].Sent
+		}
+		slots[i].Sent, slots[i].Lost = slots[i].Sent*m.whole, slots[i].Lost*m.whole
 	}
 }
 

@@ -16,10 +16,11 @@ const (
 	// Sites are of one metro if their round trip is within MetroTrip.
 	MetroTrip = 8 * time.Millisecond
 	// A flood takes two slots. It is announced floodNotice ahead, and a site's floods are floodSpacing apart, so that they do not fill its uplink together.
-	floodNotice  = 8
+	floodNotice  = 9
 	floodSpacing = 3
 	// A listener sends two packets a slot on each lane, from listenBefore slots before the flood's second until the one after it.
-	listenBefore = 3
+	// The first calmSlots of those are before the flood, however the two sites' slots lie.
+	listenBefore, calmSlots = 5, 3
 	// Links take turns: each waits for floodTurn of quiet for every untied one before it. Those that have shown nothing yet go first.
 	floodTurn = 100 * time.Millisecond
 	// A link floods twice, then after firstRetry, and then four times as seldom each time. One that others are tied to floods every tiedRetry.
@@ -111,9 +112,9 @@ func (h *Hauls) try(table mesh.Table, site mesh.Site, links []*Link) {
 	near, busy, settled := metrosOf(table), table.Busy(), true
 	var beside [mesh.MaxSites][]mesh.Pair
 	for to, l := range links {
-		own, t := mesh.Pair{From: site, To: mesh.Site(to)}, &h.tries[to]
+		self, t := mesh.Pair{From: site, To: mesh.Site(to)}, &h.tries[to]
 		if l != nil && row.Links[to].Up && !l.carried && !busy {
-			beside[to] = near.beside(table, own)
+			beside[to] = near.beside(table, self)
 			settled = settled && (!l.Probing() || t.result != nil || t.listening) // the site's own measures come first
 		}
 		switch {
@@ -121,24 +122,24 @@ func (h *Hauls) try(table mesh.Table, site mesh.Site, links []*Link) {
 			t.stop(l)
 			t.quietSince = h.at
 		case t.result != nil && !l.awaitsProbe():
-			t.endFlood(h.at, l, table.Haul(own) != nil)
+			t.endFlood(h.at, l, table.Haul(self) != nil)
 		}
 	}
 	h.tell(row, beside[:], settled)
 	for to, l := range links {
-		own, t, others := mesh.Pair{From: site, To: mesh.Site(to)}, &h.tries[to], beside[to]
+		self, t, others := mesh.Pair{From: site, To: mesh.Site(to)}, &h.tries[to], beside[to]
 		if others == nil {
 			continue
 		}
 		if t.listening {
-			h.conclude(table, own, l)
+			h.conclude(table, self, l)
 		}
-		t.listen(h.at, table, own, others, l)
+		t.listen(h.at, table, self, others, l)
 		if !settled || l.Probing() || slices.ContainsFunc(others, func(o mesh.Pair) bool { return table[o.From].Probing.Has(o.To) }) {
 			t.quietSince = h.at
-		} else if !h.links[to].tied && h.mayFlood(table, &near, own, others, l) {
-			h.beginFlood(table, own, others, l)
-			row.Probing = row.Probing.With(own.To)
+		} else if !h.links[to].tied && h.mayFlood(table, &near, self, others, l) {
+			h.beginFlood(table, self, others, l)
+			row.Probing = row.Probing.With(self.To)
 		}
 	}
 	h.tell(row, beside[:], settled)
@@ -167,8 +168,8 @@ func (t *try) stop(l *Link) {
 	t.result, t.listening = nil, false
 }
 
-func (h *Hauls) mayFlood(table mesh.Table, near *metros, own mesh.Pair, others []mesh.Pair, l *Link) bool {
-	t := &h.tries[own.To]
+func (h *Hauls) mayFlood(table mesh.Table, near *metros, self mesh.Pair, others []mesh.Pair, l *Link) bool {
+	t := &h.tries[self.To]
 	if h.at < t.due && t.due-h.at <= lastRetry || l.pulsing() || l.bloat.since != 0 {
 		return false
 	}
@@ -176,19 +177,19 @@ func (h *Hauls) mayFlood(table mesh.Table, near *metros, own mesh.Pair, others [
 	for _, o := range others {
 		f, told := floodOn(table, o)
 		fresh, ownFresh := (!told || f.QueueMs == 0) && table.Haul(o) == nil, t.floods == 0
-		if table.FirstOf(o) == o && ((fresh && !ownFresh) || (fresh == ownFresh && near.turn(o) < near.turn(own))) {
+		if table.FirstOf(o) == o && ((fresh && !ownFresh) || (fresh == ownFresh && near.turn(o) < near.turn(self))) {
 			wait += floodTurn
 		}
 	}
-	if widest(table, own, others)*mesh.SlotTime.Seconds() < leastProbe || fillsUplink(table, own, others) {
+	if widest(table, self, others)*mesh.SlotTime.Seconds() < leastProbe || fillsUplink(table, self, others) {
 		return false
 	}
 	h.trying = true
 	return h.at-t.quietSince >= wait
 }
 
-func widest(table mesh.Table, own mesh.Pair, others []mesh.Pair) float64 {
-	most := table[own.From].Links[own.To].Capacity
+func widest(table mesh.Table, self mesh.Pair, others []mesh.Pair) float64 {
+	most := table[self.From].Links[self.To].Capacity
 	for _, o := range others {
 		most = max(most, table[o.From].Links[o.To].Capacity)
 	}
@@ -196,34 +197,34 @@ func widest(table mesh.Table, own mesh.Pair, others []mesh.Pair) float64 {
 }
 
 // fillsUplink reports whether a link's flood would meet its queue at an uplink, which links to or from other metros share too.
-func fillsUplink(table mesh.Table, own mesh.Pair, others []mesh.Pair) bool {
-	capacity, out, in := table[own.From].Links[own.To].Capacity, table.Outbound(own.From).Capacity, table.Inbound(own.To).Capacity
+func fillsUplink(table mesh.Table, self mesh.Pair, others []mesh.Pair) bool {
+	capacity, out, in := table[self.From].Links[self.To].Capacity, table.Outbound(self.From).Capacity, table.Inbound(self.To).Capacity
 	for _, o := range others {
-		if table.FirstOf(o) == table.FirstOf(own) {
+		if table.FirstOf(o) == table.FirstOf(self) {
 			continue
-		} else if o.From == own.From {
+		} else if o.From == self.From {
 			out -= table[o.From].Links[o.To].Capacity
-		} else if o.To == own.To {
+		} else if o.To == self.To {
 			in -= table[o.From].Links[o.To].Capacity
 		}
 	}
 	fills := func(uplink, links float64) bool {
 		return uplink > 0 && capacity > slowedShare*uplink && links > 2*capacity*slowedShare
 	}
-	return fills(table[own.From].Uplink.Out, out) || fills(table[own.To].Uplink.In, in)
+	return fills(table[self.From].Uplink.Out, out) || fills(table[self.To].Uplink.In, in)
 }
 
-func (h *Hauls) beginFlood(table mesh.Table, own mesh.Pair, others []mesh.Pair, l *Link) {
-	t, now := &h.tries[own.To], mesh.SlotAt(h.at)
+func (h *Hauls) beginFlood(table mesh.Table, self mesh.Pair, others []mesh.Pair, l *Link) {
+	t, now := &h.tries[self.To], mesh.SlotAt(h.at)
 	if h.lastSlot > now+pastSlots { // the clock has been set back
 		h.lastSlot = 0
 	}
 	h.serial, h.lastSlot = h.serial+1, max(now+floodNotice, h.lastSlot+floodSpacing)
 	rate := againGain * l.capacity
-	if t.floods == 0 || t.misses > 0 || table.Haul(own) == nil { // links that were measured at the same moment have each found only a part of their haul
-		rate = min(firstGain*max(widest(table, own, others), t.arrived)/l.yield, mostFloodGain*l.capacity)
+	if t.floods == 0 || t.misses > 0 || table.Haul(self) == nil { // links that were measured at the same moment have each found only a part of their haul
+		rate = min(firstGain*max(widest(table, self, others), t.arrived)/l.yield, mostFloodGain*l.capacity)
 	}
-	t.flood, t.slot, t.result = mesh.Flood{To: own.To, Serial: h.serial}, h.lastSlot, &jointResult{offered: math.Inf(1)}
+	t.flood, t.slot, t.result = mesh.Flood{To: self.To, Serial: h.serial}, h.lastSlot, &jointResult{offered: math.Inf(1)}
 	l.probe.Probe, l.probe.joint = mesh.Probe{Slot: t.slot, LeadIn: mesh.SlotTime, Length: mesh.SlotTime, Rate: l.limited(rate)}, t.result
 }
 
@@ -271,21 +272,21 @@ func (l *Link) queueIn(first, last int64) (queue time.Duration, timed int) {
 }
 
 // listen prepares for a flood that another link has announced. Of two that announce at once, the later in the table gives way.
-func (t *try) listen(clock time.Duration, table mesh.Table, own mesh.Pair, others []mesh.Pair, l *Link) {
+func (t *try) listen(clock time.Duration, table mesh.Table, self mesh.Pair, others []mesh.Pair, l *Link) {
 	for _, o := range others {
 		f, ok := floodOn(table, o)
 		slot := mesh.SlotAt(clock - table[o.From].Age + f.In + mesh.SlotTime/2)
 		if !ok || f.Done || f.In == 0 || t.listening || slot-listenBefore <= mesh.SlotAt(clock) {
 			continue
 		}
-		if t.result != nil && (o.From < own.From || (o.From == own.From && o.To < own.To)) {
+		if t.result != nil && (o.From < self.From || (o.From == self.From && o.To < self.To)) {
 			t.stop(l)
 		}
 		if l.Probing() {
 			continue
 		}
 		t.listening, t.heard, t.serial, t.slot, t.flood = true, o, f.Serial, slot, mesh.Flood{}
-		rate := 2 * packetSize * float64(max(table[own.From].Links[own.To].Width, 1)) / mesh.SlotTime.Seconds()
+		rate := 2 * packetSize * float64(max(table[self.From].Links[self.To].Width, 1)) / mesh.SlotTime.Seconds()
 		l.probe.Probe, l.probe.joint = mesh.Probe{Slot: slot + 1, LeadIn: (listenBefore + 1) * mesh.SlotTime, Length: mesh.SlotTime, Rate: rate}, new(jointResult)
 	}
 }
@@ -300,8 +301,8 @@ func floodOn(table mesh.Table, link mesh.Pair) (mesh.Flood, bool) {
 }
 
 // conclude ties or unties a link that has listened, once both it and the flood have their results.
-func (h *Hauls) conclude(table mesh.Table, own mesh.Pair, l *Link) {
-	t, m := &h.tries[own.To], &h.links[own.To]
+func (h *Hauls) conclude(table mesh.Table, self mesh.Pair, l *Link) {
+	t, m := &h.tries[self.To], &h.links[self.To]
 	f, ok := floodOn(table, t.heard)
 	if !ok || f.Serial != t.serial || (h.at-time.Duration(t.slot)*mesh.SlotTime).Abs() > resultWait+floodSpacing*mesh.MaxSites*mesh.SlotTime {
 		t.stop(l)
@@ -312,21 +313,24 @@ func (h *Hauls) conclude(table mesh.Table, own mesh.Pair, l *Link) {
 	}
 	t.listening = false
 	made := time.Duration(f.QueueMs) * time.Millisecond
-	before, calm := l.queueIn(t.slot-listenBefore, t.slot-listenBefore)
+	before, calm := l.queueIn(t.slot-listenBefore, t.slot-listenBefore+calmSlots-1)
 	met, timed := l.queueIn(t.slot-1, t.slot+1)
-	switch {
-	case made == 0:
-	case calm > 0 && before < met/4 && met > max(made/3, leastFloodQueue*2/3) && met < 3*made/2+noQueue:
-		// Another site's flood may have filled an uplink at that moment, but hardly twice.
-		open := (own.From == t.heard.From || table[own.From].Uplink.Out == 0) && (own.To == t.heard.To || table[own.To].Uplink.In == 0)
-		if open || t.seconded == t.heard {
+	switch rise := met - before; {
+	case made == 0 || calm < calmSlots-1:
+	case rise > made/2 && rise < 3*made/2+noQueue:
+		// Jitter may have risen at that moment, or another site's flood have filled an uplink, but hardly twice.
+		open := (self.From == t.heard.From || table[self.From].Uplink.Out == 0) && (self.To == t.heard.To || table[self.To].Uplink.In == 0)
+		if (open && calm == calmSlots && before < met/6) || t.seconded == t.heard {
 			m.tied, m.first, m.apart = true, t.heard, 0
 		}
 		t.seconded = t.heard
-	case timed >= 2 && met < made/4:
-		t.seconded = mesh.Pair{}
+		return
+	case timed >= 2 && rise < made/4 && before < made/2:
 		if m.tied && m.first == t.heard {
 			m.tied, t.due, t.floods = false, 0, 0
 		}
+	}
+	if t.seconded == t.heard && made > 0 {
+		t.seconded = mesh.Pair{}
 	}
 }

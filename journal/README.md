@@ -61,6 +61,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 
 **Agreeing**
 - [commit.md](commit.md): one decree of Paxos for each step, with no disk
+- [fast-commit.md](fast-commit.md): why the commit keeps two delays; two relays, a tally, and batches of notices
 - [views.md](views.md): one way to change a view: a decree on a panel of relays
 - [names.md](names.md): one run for each name: claims, fences, and a check in every step
 - [lone-disk.md](lone-disk.md): no single bad disk brings a run back

@@ -51,7 +51,8 @@ func TestATallyAgreesWithAWalkOverAllHosts(t *testing.T) {
 			if stage, who := tally.Slowest(); tally.Sum(3) != sum || stage != worst || who != slowest || tally.Of(place) != hosts[place].StepState {
 				t.Fatalf("%+v add up to %+v, and %d is at %d; want %+v, and %d at %d", hosts, tally.Sum(3), who, stage, sum, slowest, worst)
 			}
-			if was.Waiting = sum.Waiting; !sum.Voted {
+			was.Waiting = sum.Waiting
+			if !sum.Voted {
 				was.Digest, was.Labels = sum.Digest, sum.Labels
 			}
 			if !news && (sum != was || worst != wasWorst) {

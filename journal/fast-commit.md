@@ -51,6 +51,7 @@ What is left is that every host must be running to be told. Larkspur's large ste
 ## What changed
 
 - **Two relays.** A changed vote, acceptance or outcome, and each note, goes by the best relay and by the next. Repeats go once, and so does everything on a thin path. Both kinds of job do so.
+  At first a sick relay took the copies where a site had only two. Now none goes by a relay with any ailing lane.
 - **The early check.** A fixed job's site asks for the run's name once every host has begun and one of its own has voted. The promise needs only the first. The second keeps the answer about as fresh as it was.
   An elastic site still asks after its last vote; `Tally.Finishing` is there for it. A planted check that did not wait for the site's own hosts passed 450 launch seeds, so only a script guards that rule.
 - **The tally.** A host's message costs a first host no `Tick` unless it is news for the whole site. That replaces a timer, which had put off the last vote of a site of 1,400 by up to 14 ms.
@@ -61,14 +62,18 @@ What is left is that every host must be running to be told. Larkspur's large ste
 
 Mean sync of three runs, alternated, on an idle machine of 32 cores. Every step was verified.
 
-| | 9915f0c4 | With all four | Limit |
-| --- | --- | --- | --- |
-| `many-operations` | 0.85, 0.73, 0.72 | 0.60, 0.54, 0.56 | 0.55 |
-| its first step, which has no opening | 1.21, 0.98, 1.01 | 0.63, 0.62, 0.63 | |
-| `chatter`, 20 steps | 0.30, 0.30, 0.30 | 0.29, 0.29, 0.29 | 0.24 |
-| its commit | 0.134, 0.135, 0.140 | 0.125, 0.125, 0.127 | |
+| | 9915f0c4 | With all four | 480ea239 | With all four | Limit |
+| --- | --- | --- | --- | --- | --- |
+| `many-operations` | 0.85, 0.73, 0.72 | 0.60, 0.54, 0.56 | 0.87, 0.88, 0.88 | 0.58, 0.55, 0.56 | 0.55 |
+| its first step, which has no opening | 1.21, 0.98, 1.01 | 0.63, 0.62, 0.63 | 1.17, 1.12, 1.07 | 0.62, 0.62, 0.64 | |
+| `chatter`, 20 steps | 0.30, 0.30, 0.30 | 0.29, 0.29, 0.29 | 0.30, 0.30, 0.31 | 0.29, 0.29, 0.29 | 0.24 |
+| its commit | 0.134, 0.135, 0.140 | 0.125, 0.125, 0.127 | 0.141, 0.137, 0.141 | 0.128, 0.127, 0.126 | |
+| `fragments`, its 14 steps before any fault | | | 0.69, 0.70, 0.69 | 0.68, 0.67, 0.68 | 0.46 |
 
-In `chatter`, `braid why` now has hosts waiting for processors 17% of the time, where it had 3%. Steps are no slower, and we did not find why. A guess is that the batches' timer falls in each step's first burst of work.
+No limit holds. The batches and the commit's changes were not timed apart there.
+
+`braid why` now has hosts waiting for processors more: 17% of the time in `chatter`, where it had 2%. It also has them sending faster, though steps are the same.
+A guess is that the batches' timer takes a reading at each step's start, so that the first burst is no longer spread over the rest before it.
 
 On three busy cores, `many-operations` went from 5.8 s to 3.2, and from 45,000 timeouts a step to 400.
 
@@ -92,3 +97,7 @@ Sending four times as much direct gained 5 ms. Sending nothing direct cost nothi
 
 So it is about 0.21 for the bytes, 0.19 for filling and draining, and 0.16 for the commit. The bytes' least is 0.13, and the longest trip 0.09.
 Its limit of 0.46 leaves 0.30 for results. The filling is two hops, up and down, of up to 0.09 each; and a thin link is full for only about a third of the time until the last result.
+
+Real processes take 0.67: results at 0.51, and a commit of 0.155. The simulator charges no CPU, and lacks 0.11 of the results' time. There a host spends about 0.5 CPU-s on a step, the lab's own making and checking of gradients included,
+and its timers are late a quarter of the time. Chunks wait for links 40% of the time at hosts, and 60% at relays. Nothing is sent again, and parity is 14% of the data.
+The best steps take 0.60 to 0.64. The first three take 0.67 to 0.87, and about one in eight of the rest 0.73 to 0.80.

@@ -8,6 +8,7 @@ import torch
 
 # The first pass in which Transformers records outputs marks the model.
 _NOT_OWN = {*vars(torch.nn.Module()), "_output_capturing_hooks_installed"} - {"training"}
+_WATCHERS = "braid.", "transformers.", "torch.distributed.", "torch._dynamo."  # whose hooks change no result
 
 
 def is_wrapper(module: torch.nn.Module) -> bool:
@@ -16,8 +17,11 @@ def is_wrapper(module: torch.nn.Module) -> bool:
 
 
 def own_attributes(module: torch.nn.Module) -> list[tuple[str, Any]]:
-    """Its mode, and those that its class or the script has given it. FSDP2's have random names."""
-    return [item for item in vars(module).items() if item[0] not in _NOT_OWN and not item[0].startswith("__")]
+    """Its mode, and the attributes and forward hooks that its class or the script has given it. FSDP2's have random names."""
+    hooks = (*module._forward_pre_hooks.values(), *module._forward_hooks.values())
+    own_hooks = [hook for hook in hooks if not str(getattr(hook, "__module__", "")).startswith(_WATCHERS)]
+    own = [item for item in vars(module).items() if item[0] not in _NOT_OWN and not item[0].startswith("__")]
+    return [*own, ("forward_hooks", own_hooks or None)]
 
 
 def own_parameters(module: torch.nn.Module) -> list[Any]:

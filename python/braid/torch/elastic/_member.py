@@ -44,7 +44,7 @@ from ._passed import Embargo, PassedEpoch
 from ._replica import MOST_SITES
 from ._state import Digests, State, Stateful, progress_of
 from ._sum import Sum, Unwatched
-from ._unsaved import Unsaved
+from ._unsaved import Unsaved, advice_on
 
 _BEHIND = -1  # what a rank tells its neighbours in place of its count of commits
 _FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which the job goes on
@@ -143,6 +143,8 @@ def _ran_to_its_end(script: FrameType) -> bool:
 
 class Member:
     """Joins the job, keeps the given state level with the other sites', and hands out iterations."""
+
+    _takes_attributes = False  # as a part of its state
 
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None, state: Mapping[str, Stateful]) -> None:
         _compat.version.check_version()
@@ -429,7 +431,7 @@ class Member:
         self._sum = None
 
     def _claims(self) -> list[int]:
-        return [self._token, *self._claim()]
+        return [self._token, *self._undeclared.claim(), *self._claim()]
 
     def _claim(self) -> list[int]:
         return self._epochs.claim(self._iteration)
@@ -457,7 +459,10 @@ class Member:
             self._note_failure(error or BraidError("another rank of the site has been left out"))
             return None
         token, *claims = self._sum.maxima()
-        verdict = self._judge(claims)
+        length = self._undeclared.claim_length
+        verdict = self._judge(claims[length:])
+        if verdict in (Verdict.AGREED, Verdict.UNEVEN) and not self._modules_agree(claims[:length]):
+            verdict = Verdict.VOID
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(verdict)
             return verdict
@@ -473,6 +478,16 @@ class Member:
         if token == self._token:
             self._token = 0
         return verdict
+
+    def _modules_agree(self, maxima: list[int]) -> bool:
+        undeclared = self._undeclared
+        if undeclared.is_on_trial:
+            self._leave_if_any(undeclared.judge(maxima, self._takes_attributes), "another of its ranks lacks a change to its modules")
+        if not undeclared.counts(maxima):
+            return False
+        if drifted := undeclared.accept(maxima):
+            raise DivergedError(drifted[0], self._job.members, [], advice_on(drifted[0]))
+        return True
 
     def _discard(self, verdict: Verdict) -> None:
         """The step has committed while some site's script was in another epoch, or lacked something."""
@@ -644,6 +659,7 @@ class Member:
         return self._job.sites.index(site)
 
     def _share(self) -> None:
+        self._undeclared.note_sharing(is_amid_sum=self._sum is not None)
         packed = self._pack()
         self._job._share_pieces(packed.size, packed.pieces())
 

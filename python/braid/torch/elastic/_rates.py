@@ -21,12 +21,10 @@ from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 from .._compat.dynamo import untraced_hook
 from .._models._guard import digest
 from ._state import load_in_place
-from ._unsaved import advice_on
 
 _SCHEDULED = "lr", "momentum", "betas", "weight_decay"  # what scripts and schedulers set in an optimizer's groups
 # Noted of each iteration: the rates of its optimizers' first steps, and as it ends, its schedulers' epochs and the outer rates.
-# A claim also has the buffers that DDP would keep equal, as its last iteration left them.
-_INNER, _EPOCHS, _OUTER, _UNSAVED = _KINDS = range(4)
+_INNER, _EPOCHS, _OUTER = _KINDS = range(3)
 _BITS = 31  # of a digest, and of the seniority above it
 _MOST = (1 << _BITS) - 1  # the seniority of a site whose schedulers nobody has confirmed
 _NONE = -(1 << 62)  # in a claim, for what is left to other sites
@@ -147,8 +145,6 @@ class Used:
         self._seniority, self._jumped_to, self.is_ignored = 0, 0, False
         self._claim: list[int] = []
         self._doubts = False
-        self._last_whole: int | None = None  # that this process has run, if it has begun none since
-        self._buffers: list[str] = []
 
     def look_again(self) -> None:
         """The script may have made more schedulers."""
@@ -177,7 +173,6 @@ class Used:
         assert iteration is not None
         self._noted[iteration] = self._now(is_whole)
         self._noted.pop(iteration - self._length, None)
-        self._last_whole = iteration if is_whole else None
         level = (iteration, iteration + 1) if iteration else (0,)
         if is_whole and self._seniority == _MOST:
             resumed = self._resumed.get(iteration, [-1] * len(_KINDS))
@@ -199,7 +194,7 @@ class Used:
         outer = self._outer.own() if is_whole else None
         # A rate that is worked out in another way may differ in its last bits.
         rounded = None if inner is None else [[f"{rate:.9g}" for rate in rates] for rates in inner]
-        return [-1 if each is None else digest(each) & _MOST for each in (rounded, epochs, outer, None)]
+        return [-1 if each is None else digest(each) & _MOST for each in (rounded, epochs, outer)]
 
     def save(self) -> str:
         """For a checkpoint, in which the iteration that the script is in counts as done."""
@@ -215,12 +210,11 @@ class Used:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self._resumed = _read(state["resumed"])
 
-    def note_send(self, start: int, unsaved: Sequence[tuple[str, int]] = ()) -> None:
+    def note_send(self, start: int) -> None:
         """Make the claim. For each digest it has numbers whose maxima bound the most senior sites' values, and then all."""
-        self._claim, self._buffers = [], [name for name, _ in unsaved]
+        self._claim = []
         for iteration in range(start, start + self._length):
-            has_buffers = unsaved and iteration == self._last_whole and iteration in self._noted
-            for value in *self._noted.get(iteration, [-1] * _UNSAVED)[:_UNSAVED], digest(unsaved) & _MOST if has_buffers else -1:
+            for value in self._noted.get(iteration, [-1] * len(_KINDS)):
                 place = self._seniority << _BITS
                 self._claim += [_NONE] * 4 if value < 0 else [-(place | value), -(place | _MOST - value), -value, value]
         self._doubts = self.needs_proof() and not self.is_ignored and max(self._claim[4 * _EPOCHS + 3 :: 4 * len(_KINDS)]) >= 0
@@ -240,9 +234,6 @@ class Used:
             is_confirmed |= kind == _EPOCHS and -least >> _BITS < _MOST and (own >= 0 or not self._doubts)
             if kind == _OUTER and not agree:
                 return False, "the sites have set different outer rates: work that out from the iteration alone"
-            if kind == _UNSAVED and (not agree or -1 < own != theirs):
-                name = self._buffers[0] if len(self._buffers) == 1 else "its name"
-                return False, f"one of the buffers {self._buffers} differs between the sites. {advice_on(name)}"
             counts &= not agree or -lowest == highest
             if agree and own >= 0 and own != theirs and not reason:
                 what = "trained at other rates than the members", "left its schedulers at other epochs", "set another outer rate"

@@ -53,6 +53,7 @@ class Rounds(Member):
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
+        self._looked_at: int | None = None
 
     def attempts(self, rounds: int) -> Iterator[Attempt]:
         """A round comes again if its sync has not counted."""
@@ -152,16 +153,29 @@ class Rounds(Member):
         for tensor in tensors:
             tensor.copy_(team.broadcast(tensor.flatten().clone(), 0).view(tensor.shape))
 
-    def unsaved_digests(self) -> list[tuple[str, int]]:
-        return self._unsaved.to_compare()
+    @property
+    def is_on_trial(self) -> bool:
+        """Whether its modules have yet to be compared with the members' since it jumped."""
+        return self._undeclared.is_on_trial
+
+    def note_jump(self) -> None:
+        self._undeclared.is_on_trial, self._looked_at = True, None
+
+    def look_at_modules(self, iteration: int) -> None:
+        self._looked_at = iteration
+        self._undeclared.look(afresh=True, expects_a_site=self._job.returning)
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""
         self._lacks_seat = self._lacks_seat and self.at_any_rank(not self._job._take_seat())
         return not self._lacks_seat
 
-    def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
-        """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
+    def send(self, exchange: Exchange, lag: int, round_time: float, compared: int) -> None:
+        """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more.
+
+        The sync compares the modules as the iteration ``compared`` left them.
+        """
+        self._undeclared.abstains = self._looked_at != compared
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         buffers = self._replica.buffers
         self._send(*exchange.collectives())  # which writes the buffers' copies

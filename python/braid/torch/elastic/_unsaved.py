@@ -14,9 +14,9 @@ from torch.nn.parallel import DistributedDataParallel
 from ...errors import BraidError
 from .._compat.autograd import version_of
 from .._compat.buffers import slots
-from .._compat.tensors import is_plain
 from .._data._staging import local
 from .._models._guard import digest
+from ._values import is_dense
 
 Tensor = torch.Tensor
 Index = tuple[list[str], dict[str, int]]
@@ -29,14 +29,6 @@ def advice_on(name: str) -> str:
         "DDP would keep that buffer equal, but it is in no state_dict(): register it with persistent=True, "
         f"or call ignore({name.rpartition('.')[2]!r}) before the loop if each site may have its own"
     )
-
-
-def _can_travel(tensor: Tensor) -> bool:
-    """Whether it is an ordinary dense tensor, or a DTensor of one, and no larger than its memory."""
-    own = local(tensor)
-    if type(own) not in (Tensor, torch.nn.Parameter) or own.layout != torch.strided or own.is_meta or not is_plain(own):
-        return False
-    return own.nbytes <= own.untyped_storage().nbytes()
 
 
 class Unsaved:
@@ -76,7 +68,7 @@ class Unsaved:
 
     def _all(self) -> dict[str, Tensor]:
         buffers = {name: getattr(module, key, None) for name, (module, key) in self._slots.items()}
-        return {name: buffer for name, buffer in buffers.items() if isinstance(buffer, Tensor) and _can_travel(buffer)}
+        return {name: buffer for name, buffer in buffers.items() if isinstance(buffer, Tensor) and is_dense(local(buffer))}
 
     def digests(self, names: Iterable[str] | None = None, afresh: bool = False) -> list[tuple[str, int]]:
         """Of them all, or of those named. One that is None has 0."""
@@ -92,8 +84,8 @@ class Unsaved:
             known = self._known[name] = buffer, version_of(buffer), digest(buffer)
         return known[2]
 
-    def to_compare(self, afresh: bool = True) -> list[tuple[str, int]]:
-        return self.digests(self._kept_equal, afresh)
+    def to_compare(self) -> list[tuple[str, int]]:
+        return self.digests(self._kept_equal)
 
     def _unwritten(self) -> dict[str, Tensor]:
         now = dict(self.digests(afresh=True))

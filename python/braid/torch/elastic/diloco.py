@@ -117,7 +117,7 @@ class DiLoCo:
         return self._rounds.members
 
     def ignore(self, *names: str) -> None:
-        """Let each site have its own buffers of these names, if they are not persistent, and with "lr" its own inner rates."""
+        """Let each site have its own attributes and unsaved buffers of these names, and with "lr" its own inner rates."""
         self._used.is_ignored |= "lr" in names
         self._rounds.ignore(*names)
 
@@ -270,19 +270,21 @@ class DiLoCo:
                 if trains and progress.next != min(common.iteration, end):
                     progress.jump_to(min(common.iteration, end))
                     self._rates.take_synced()
+                    rounds.note_jump()
             if trains:
-                yield from progress.train_to(send_at)
+                yield from self._train_to(send_at)
+            compared = common.iteration if exchange or send_at > common.iteration else self._end_of(number - 2)
             if exchange is None:
-                if progress.has_stopped and progress.next == progress.since + 1 and self._used.needs_proof():
-                    self._take_common_model()  # it has left its first iteration, perhaps before its schedulers were level
+                if progress.has_stopped and progress.next == progress.since + 1 and (self._used.needs_proof() or rounds.is_on_trial):
+                    self._take_common_model()  # it has left its first iteration, perhaps before it had made itself level
                 sent = range(fragments) if number == last else [number % fragments]
                 work = {fragment: self._work_on(fragment, number, send_at) for fragment in sent}
                 exchange = Exchange(common, work, self._rates)
-                self._used.note_send(common.iteration - self._delay, rounds.unsaved_digests())
+                self._used.note_send(common.iteration - self._delay)
             reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
-            rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time())
+            rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time(), compared)
             if trains:
-                yield from progress.train_to(end)
+                yield from self._train_to(end)
             rounds.await_commit(attempt)
             if attempt.committed:
                 just_synced = common.fragments[(number - 1) % fragments] if end <= common.iteration else []
@@ -290,6 +292,13 @@ class DiLoCo:
                 common.iteration, exchange = end, None
                 if progress.has_stopped and progress.next < send_at and number != last:
                     self._warn(f"finish() waits for other sites, which have trained on to iteration {send_at}")
+
+    def _train_to(self, end: int) -> Iterator[int]:
+        """A site jumps only to a round's first iteration, so the modules are compared after that."""
+        for iteration in self._progress.train_to(end):
+            yield iteration
+            if iteration == self._common.iteration and not self._progress.has_stopped:
+                self._rounds.look_at_modules(iteration)
 
     def _end_of(self, number: int) -> int:
         return (number + 1) * self._inner_steps // len(self._common.fragments)

@@ -20,7 +20,7 @@ from typing import Any
 import torch
 
 from ..._arrays import Bytes
-from ...errors import BraidError, DivergedError, ExcludedError
+from ...errors import BraidError, ExcludedError
 from .. import _compat
 from .._data._collectives import Collective
 from ._epochs import Epochs, Verdict
@@ -29,7 +29,6 @@ from ._packed import Packed
 from ._passed import Embargo
 from ._replica import Replica
 from ._state import Snapshot, Stateful
-from ._unsaved import advice_on
 
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends: turn that off, and compile only the model"
 
@@ -53,6 +52,8 @@ class Elastic(Member):
         rank: A number that no other rank of any site has, to draw data by. dist.get_rank() repeats at every site.
         members: The sites whose gradients were in the last sum. It lacks this one while it replays what it missed.
     """
+
+    _takes_attributes = True
 
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
         self._snapshot: Snapshot | None = None  # while the iteration's sum has yet to count
@@ -95,28 +96,16 @@ class Elastic(Member):
                 raise BraidError(_COMPILED_AUTOGRAD)
             if not _compat.autograd.after_outermost_pass(self._end_pass):
                 raise BraidError("gradients must be reduced inside backward(), and not as a pipeline's schedule does")
-            self._undeclared.look(afresh=self._guard.wait <= 0)
+            self._undeclared.look(afresh=self._guard.wait <= 0, expects_a_site=self._job.returning)
         self._send(*collectives)
 
-    def _claim(self) -> list[int]:
-        return [*self._undeclared.claim(), *super()._claim()]
-
     def _counts(self, maxima: list[int]) -> bool:
-        length = self._undeclared.CLAIM_LENGTH
+        length = self._undeclared.claim_length
         return self._undeclared.counts(maxima[:length]) and Epochs.counts(maxima[length:])
 
     def _judge(self, maxima: list[int]) -> Verdict:
-        length = self._undeclared.CLAIM_LENGTH
-        verdict, self._least_commits = super()._judge(maxima[length:]), self._job.commits
-        if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
-            return verdict
-        if self._undeclared.is_on_trial:
-            self._leave_if_any(self._undeclared.judge(maxima[:length]), "another of its ranks lacks a change to its modules")
-        if not self._undeclared.counts(maxima[:length]):
-            return Verdict.VOID
-        if drifted := self._undeclared.accept(maxima[:length]):
-            raise DivergedError(drifted[0], self._job.members, [], advice_on(drifted[0]))
-        return verdict
+        self._least_commits = self._job.commits
+        return super()._judge(maxima)
 
     @_compat.dynamo.untraced_hook
     @torch.no_grad()

@@ -50,9 +50,11 @@ def train(name: str, iterations: int, seed: int) -> None:
         loss = round(module(lines[:HELD_OUT]).item(), 4)
         print(json.dumps({"iteration": iteration, "loss": loss, "time": time.monotonic(), **more}), flush=True)
 
-    for count, iteration in enumerate(numbers):
-        if iteration % EVERY == 0 or count == 0:
+    has_begun = False
+    for iteration in numbers:
+        if iteration % EVERY == 0 or not has_begun:
             report(iteration)
+        has_begun = True
         draw = torch.Generator().manual_seed(iteration * len(SITES) + rank)
         optimizer.zero_grad()
         model(lines[torch.randint(HELD_OUT, len(lines), [BATCH], generator=draw)]).backward()

@@ -12,7 +12,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import SITES
-from exits import for_each
+from exits import WAYS, for_each
 from sites import ddp, failed, fsdp, sites  # noqa: F401
 from test_diloco import Learner, alone, network
 from test_diloco_schedules import progress_of
@@ -20,6 +20,7 @@ from test_diloco_schedules import progress_of
 from braid import BraidError
 
 COUNT, LAST = 14, 7  # the last iteration before the break is amid a round, while a fragment travels
+PLAIN = "break", "exception"
 
 
 def warned(sites):
@@ -41,8 +42,10 @@ def leaving(rank, wrap, how, last=LAST):
     note_warnings(rank)
     learner = Learner(wrap(network())).join()
     last = last[rank.site] if isinstance(last, dict) else last
-    for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
-    learner.diloco.finish()
+    with contextlib.nullcontext() if how in PLAIN else learner.diloco:
+        for_each(how, learner.diloco.iterations(COUNT), last, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+    if how in PLAIN:
+        learner.diloco.finish()
     return learner.weights()
 
 
@@ -65,7 +68,9 @@ def saving_without_it(rank, how, last, then):
         learner.learn(iteration, [learner.diloco.rank])
         copy.deepcopy(learner.model.module).state_dict()  # which is allowed inside the loop
 
-    for_each(how, learner.diloco.iterations(COUNT), last, learn)
+    with contextlib.suppress(ZeroDivisionError), contextlib.nullcontext() if how in PLAIN else learner.diloco:
+        for_each(how, learner.diloco.iterations(COUNT), last, learn)
+        raise ZeroDivisionError
     if then:
         getattr(learner.diloco, then)()
     for save in learner.model.state_dict, learner.model.module[2].state_dict, lambda: copy.deepcopy(learner.model.module):
@@ -96,7 +101,7 @@ class Counting:
         return next(self._iterations)
 
 
-def in_a_generator(rank):
+def in_a_generator(rank, in_a_block):
     """A class passes the iterations on, and is kept."""
     learner = Learner(network()).join()
 
@@ -106,21 +111,42 @@ def in_a_generator(rank):
             yield learner.weights()
             if iteration == LAST:
                 break
-        rank.note(f"{rank.site} has left")
-        learner.weights()
 
-    for _ in fit(Counting(learner.diloco.iterations(COUNT))):
-        learner.weights()
+    with learner.diloco if in_a_block else contextlib.nullcontext():
+        for _ in fit(Counting(learner.diloco.iterations(COUNT)) if in_a_block else learner.diloco.iterations(COUNT)):
+            learner.weights()
+    return learner.weights()
 
 
 def test_a_loop_may_be_wrapped_and_in_a_generator(sites):
-    sites.launch(in_a_generator)
-    assert failed(sites.ends(), "BraidError", "call diloco.finish()") and all(sites.has(f"{site} has left") for site in SITES)
+    sites.launch(in_a_generator, in_a_block=True)
+    assert sites.result() == alone(LAST + 1)
+
+
+def test_but_only_in_a_block(sites):
+    sites.launch(in_a_generator, in_a_block=False)
+    assert failed(sites.ends(), "BraidError", "put `with diloco:` around the loop")
+
+
+def in_every_other_way(rank):
+    diloco, trained = Learner(network()).join().diloco, []
+    iterations = diloco.iterations(COUNT)
+    for how in set(WAYS) - set(PLAIN):
+        with pytest.raises(BraidError, match="put `with diloco:` around the loop"):
+            for_each(how, iterations, LAST, trained.append)
+    return trained
+
+
+def test_a_loop_whose_end_cannot_be_seen_is_refused_before_it_begins(sites):
+    sites.launch(in_every_other_way)
+    assert sites.result() == []
 
 
 def using_it(rank, how):
     learner = Learner(network()).join()
-    for_each(how, learner.diloco.iterations(COUNT), LAST, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+    with contextlib.suppress(ZeroDivisionError), contextlib.nullcontext() if how in PLAIN else learner.diloco:
+        for_each(how, learner.diloco.iterations(COUNT), LAST, lambda iteration: learner.learn(iteration, [learner.diloco.rank]))
+        raise ZeroDivisionError
     with learner.diloco.own_model():
         copied = copy.deepcopy(learner.model)
     assert not {*copied.parameters()} & {*learner.optimizer.param_groups[0]["params"]} and learner.diloco.state_dict()
@@ -134,10 +160,7 @@ def using_it(rank, how):
     return refused, learner.model(torch.ones(8)).tolist(), len(list(learner.model.parameters()))
 
 
-KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: left-loop-only-warns")
-
-
-@pytest.mark.parametrize("how", ["break", pytest.param("kept zip", marks=KEPT)])
+@pytest.mark.parametrize("how", ["break", "kept zip", "next"])
 def test_nor_does_one_run_it_or_read_its_parameters(sites, how):
     sites.launch(using_it, how=how)
     assert sites.result()[0] == [True, True]
@@ -147,10 +170,10 @@ def adding(rank, ends, delay):
     """Each iteration adds 1 to every weight."""
     model = torch.nn.ParameterList(torch.zeros(1) for _ in range(2))
     diloco = Learner(model).join(delay=delay, keep=0.5 * bool(delay), outer=lambda weights: torch.optim.SGD(weights, 1)).diloco
-    for _ in itertools.islice(diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
-        for parameter in model:
-            parameter.data += 1
-    diloco.finish()
+    with diloco:
+        for _ in itertools.islice(diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
+            for parameter in model:
+                parameter.data += 1
     return [parameter.item() for parameter in model], diloco.state_dict()["iteration"]
 
 
@@ -163,12 +186,14 @@ def test_sites_may_finish_at_different_iterations(sites, ends):
 
 def late(rank, finishes):
     learner = Learner(network()).join(min_sites=2, options={"grace": 0.5})
-    for iteration in itertools.islice(learner.diloco.iterations(COUNT), 10):
-        learner.learn(iteration, [learner.diloco.rank])
-        rank.wait("east 9") if rank.site == "north" and iteration == 1 else rank.note(f"{rank.site} {iteration}")
-        if rank.site == "north" and not finishes:
-            rank.wait("gone")
-    learner.diloco.finish() if finishes else learner.diloco.close(keep_own=True)
+    with learner.diloco:
+        for iteration in itertools.islice(learner.diloco.iterations(COUNT), 10):
+            learner.learn(iteration, [learner.diloco.rank])
+            rank.wait("east 9") if rank.site == "north" and iteration == 1 else rank.note(f"{rank.site} {iteration}")
+            if rank.site == "north" and not finishes:
+                rank.wait("gone")
+        if not finishes:
+            learner.diloco.close(keep_own=True)
     return learner.weights()
 
 
@@ -213,9 +238,10 @@ def in_several_loops(rank):
     note_warnings(rank)
     learner = Learner(network()).join()
     iterations = learner.diloco.iterations(COUNT)
-    for _ in range(0, COUNT + 1, 4):
-        for iteration in itertools.islice(iterations, 4):
-            learner.learn(iteration, [learner.diloco.rank])
+    with learner.diloco:
+        for _ in range(0, COUNT + 1, 4):
+            for iteration in itertools.islice(iterations, 4):
+                learner.learn(iteration, [learner.diloco.rank])
     return learner.weights()
 
 
@@ -228,9 +254,10 @@ def with_temperatures(rank, length, temperatures):
     learner, used = Learner(network()), []
     learner.model.register_buffer("temperature", torch.tensor(1.0))
     iterations = learner.join().diloco.iterations(length * len(temperatures) - 1)
-    for temperature in temperatures:
-        learner.model.temperature.fill_(temperature)
-        used += {learner.model.temperature.item() for _ in itertools.islice(iterations, length)}
+    with learner.diloco:
+        for temperature in temperatures:
+            learner.model.temperature.fill_(temperature)
+            used += {learner.model.temperature.item() for _ in itertools.islice(iterations, length)}
     return used
 
 
@@ -244,23 +271,24 @@ def under_a_kept_zip(rank, wrap, then):
     learner = Learner(wrap(network())).join()
     best, iterations = copy.deepcopy(learner.model.state_dict()), learner.diloco.iterations(COUNT)
     kept = [zip(iterations, itertools.count())]
-    for iteration, _ in kept[0]:
-        learner.learn(iteration, [learner.diloco.rank])
-        if iteration == LAST:
-            break
-    if then == "loads":
-        learner.model.load_state_dict(best)
-        kept.clear()
-    if then == "writes data":
-        for name, weight in learner.model.named_parameters():
-            weight.data.copy_(best[name])
-        kept.clear()
-    if then == "goes on":
-        for iteration in iterations:
-            kept.clear()
+    with learner.diloco:
+        for iteration, _ in kept[0]:
             learner.learn(iteration, [learner.diloco.rank])
-    with learner.diloco.own_model():
-        return learner.weights()
+            if iteration == LAST:
+                break
+        if then == "loads":
+            learner.model.load_state_dict(best)
+            kept.clear()
+        if then == "writes data":
+            for name, weight in learner.model.named_parameters():
+                weight.data.copy_(best[name])
+            kept.clear()
+        if then == "goes on":
+            for iteration in iterations:
+                kept.clear()
+                learner.learn(iteration, [learner.diloco.rank])
+        learner.diloco.close(keep_own=True)
+    return learner.weights()
 
 
 @pytest.mark.parametrize("wrap", [ddp, fsdp])
@@ -324,9 +352,9 @@ def test_finish_raises_after_a_loop_that_has_failed(sites):
 def counting(rank, ends):
     learner = Learner(network())
     learner.model.register_buffer("seen", torch.tensor(0))
-    for _ in itertools.islice(learner.join().diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
-        learner.model.seen += 1
-    learner.diloco.finish()
+    with learner.join().diloco:
+        for _ in itertools.islice(learner.diloco.iterations(COUNT), ends[SITES.index(rank.site)]):
+            learner.model.seen += 1
     return int(learner.model.seen), learner.diloco.state_dict()["iteration"]
 
 
@@ -339,9 +367,9 @@ def test_the_buffers_are_those_of_a_site_that_went_furthest(sites, ends):
 def with_momentum(rank):
     model = torch.nn.ParameterList([torch.zeros(1)])
     diloco = Learner(model).join(fragments=1, outer=lambda weights: torch.optim.SGD(weights, 1, momentum=0.9)).diloco
-    for _ in itertools.islice(diloco.iterations(COUNT), 6):
-        model[0].data += 1
-    diloco.finish()
+    with diloco:
+        for _ in itertools.islice(diloco.iterations(COUNT), 6):
+            model[0].data += 1
     return model[0].item()
 
 
@@ -354,8 +382,9 @@ def through_yield_from(rank):
     def wrapped():
         yield from iterations
 
-    iterations = Learner(network()).join().diloco.iterations(COUNT)
-    return [iteration for _ in range(3) for iteration in itertools.islice(wrapped(), 5)]
+    with Learner(network()).join().diloco as diloco:
+        iterations = diloco.iterations(COUNT)
+        return [iteration for _ in range(3) for iteration in itertools.islice(wrapped(), 5)]
 
 
 def test_a_wrapper_that_is_closed_does_not_end_the_iterations(sites):
@@ -372,13 +401,13 @@ def test_an_iteration_that_was_left_sets_no_pace():
 
 def returning(rank):
     learner = Learner(network()).join(min_sites=2, delay=0)
-    for iteration in itertools.islice(learner.diloco.iterations(COUNT), 5):
-        learner.learn(iteration, [learner.diloco.rank])
-        if iteration == 4:
-            learner.diloco._outer.register_step_post_hook(lambda *unused: rank.note("synced"))
-        if (rank.site, iteration) == ("north", 4):
-            rank.stop_once("stopped")
-    learner.diloco.finish()
+    with learner.diloco:
+        for iteration in itertools.islice(learner.diloco.iterations(COUNT), 5):
+            learner.learn(iteration, [learner.diloco.rank])
+            if iteration == 4:
+                learner.diloco._outer.register_step_post_hook(lambda *unused: rank.note("synced"))
+            if (rank.site, iteration) == ("north", 4):
+                rank.stop_once("stopped")
     return learner.weights()
 
 

@@ -4,6 +4,7 @@
 
 import functools
 import random
+import re
 
 import pytest
 import torch
@@ -252,6 +253,45 @@ def test_so_it_does_on_another_mesh_of_as_many_ranks(sites):
     expected = run_again(sites, on_a_mesh, hosts=(0, 1), copies=1)
     resumed = run_again(sites, on_a_mesh, hosts=(0, 1), copies=2, resumes=True)
     torch.testing.assert_close(torch.tensor(resumed), torch.tensor(expected), rtol=0, atol=1e-5)
+
+
+def after_an_empty_shard(rank, copies, thaws, resumes=False, as_before=False):
+    """As on_a_mesh(), but the last layer is frozen, and the checkpoint keeps the letters of the rank that has none of it."""
+    model, folder = fsdp(network(), copies), rank.folder / rank.site
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.02)
+    diloco = braid.torch.DiLoCo(model, min_sites=len(SITES), inner_steps=8, delay=2)
+    if resumes:
+        dcp.load(state := diloco.state_dict(), checkpoint_id=folder)
+        if as_before:  # which began with a digest of the layout
+            state["common"]["unstepped"] = re.sub(r"(frozen weights: \S+) 0", r"\1 12345", state["common"]["unstepped"])
+        diloco.load_state_dict(state)
+    for iteration in diloco.iterations(32):
+        model[2].requires_grad_(iteration < 4 or iteration in thaws)
+        optimizer.zero_grad()
+        loss_on(model, iteration, SITES.index(rank.site)).backward()
+        optimizer.step()
+        model[2].requires_grad_(iteration < 3)
+        if iteration == 9 and not resumes:
+            state = diloco.state_dict()
+            torch.distributed.broadcast_object_list(kept := [state["common"]["unstepped"]], src=1)
+            state["common"]["unstepped"] = kept[0]
+            dcp.save(state, checkpoint_id=folder)
+    return model[2].weight.full_tensor().tolist()
+
+
+@pytest.mark.parametrize("thaws", [(), (8,)])
+def test_so_it_does_with_other_shards_though_one_was_empty(sites, thaws):
+    expected = run_again(sites, after_an_empty_shard, hosts=(0, 1), copies=1, thaws=thaws)
+    for hosts in (0, 1), (0,):
+        resumed = run_again(sites, after_an_empty_shard, hosts=hosts, copies=len(hosts), thaws=thaws, resumes=True)
+        torch.testing.assert_close(torch.tensor(resumed), torch.tensor(expected), rtol=0, atol=1e-5)
+
+
+def test_an_older_checkpoint_that_cannot_tell_is_refused_with_other_shards(sites):
+    run_again(sites, after_an_empty_shard, hosts=(0, 1), copies=1, thaws=())
+    sites.job += "-again"
+    sites.launch(after_an_empty_shard, hosts=(0, 1), copies=2, thaws=(), resumes=True, as_before=True)
+    assert failed(sites.ends(), "BraidError", "resume with the mesh that saved it")
 
 
 def layouts(rank):

@@ -151,11 +151,12 @@ def resuming(rank, order):
     parts = diloco, site.optimizer, site.scheduler
     for part, state in zip(parts, torch.load(path) if path.exists() else []):
         part.load_state_dict(state)
-    for iteration in itertools.takewhile(lambda iteration: iteration < 16, diloco.iterations(20)):
-        site.iterate(iteration)
-        if iteration == 9 and rank.site != "north":
-            torch.save([part.state_dict() for part in parts], path)
-    diloco.close(keep_own=True)  # since the run's end would wait for north to return
+    with diloco:
+        for iteration in itertools.takewhile(lambda iteration: iteration < 16, diloco.iterations(20)):
+            site.iterate(iteration)
+            if iteration == 9 and rank.site != "north":
+                torch.save([part.state_dict() for part in parts], path)
+        diloco.close(keep_own=True)  # since the run's end would wait for north to return
     return site.rates[15]
 
 
@@ -255,10 +256,10 @@ def with_an_outer_schedule(rank, ends=(12, 12, 12), stray=1):
         return made[-1]
 
     diloco = braid.torch.DiLoCo(model, min_sites=3, inner_steps=ROUND, delay=0, keep=0, outer=make, options=OPTIONS)
-    for iteration in itertools.islice(diloco.iterations(3 * ROUND), ends[SITES.index(rank.site)]):
-        made[-1].param_groups[0]["lr"] = 0.9**iteration * (stray if rank.site == "north" else 1)
-        model[0].data += 1
-    diloco.finish()
+    with diloco:
+        for iteration in itertools.islice(diloco.iterations(3 * ROUND), ends[SITES.index(rank.site)]):
+            made[-1].param_groups[0]["lr"] = 0.9**iteration * (stray if rank.site == "north" else 1)
+            model[0].data += 1
     return model[0].item()
 
 

@@ -153,12 +153,12 @@ def finishing(rank, end):
     parts = diloco, decay.optimizer, decay
     for part, state in zip(parts, torch.load(path) if path.exists() else []):
         part.load_state_dict(state)
-    for _ in itertools.islice(diloco.iterations(COUNT), end if rank.site == "north" else 11):
-        decay.step()
-    if path.exists():
-        diloco.close(keep_own=True)  # and not finish(), which would wait for north to return
-    else:
-        diloco.finish()
+    with diloco:
+        for _ in itertools.islice(diloco.iterations(COUNT), end if rank.site == "north" else 11):
+            decay.step()
+        if path.exists():
+            diloco.close(keep_own=True)  # and not finish(), which would wait for north to return
+    if not path.exists():
         torch.save([part.state_dict() for part in parts], path)
     return diloco.members
 

@@ -12,7 +12,7 @@ from test_diloco import Learner
 from test_elastic_state import Held
 
 import braid.torch
-from braid.torch.elastic._attributes import read
+from braid.torch.elastic._values import Reader
 
 
 def relaunch_north(sites, script, *names, **arguments):
@@ -153,14 +153,19 @@ def test_one_of_another_class_that_is_each_sites_own_hides_nothing(sites):
     assert failed(sites.ends("north"), "BraidError", "braid.torch.Attributes(model, 'scale')")
 
 
+def read(model):
+    return {name: repr(value) for name, value in Reader().read([model]).items()}
+
+
 def test_what_transformers_notes_of_a_checkpoint_is_not_compared(tmp_path):
     from transformers import LlamaConfig, LlamaForCausalLM
 
     config = LlamaConfig(vocab_size=8, hidden_size=8, intermediate_size=8, num_hidden_layers=1, num_attention_heads=2)
     model = LlamaForCausalLM(config)
-    before = read([model])
+    before = read(model)
+    model.generate(torch.zeros(1, 2, dtype=torch.long), max_new_tokens=2, output_hidden_states=True)
     model.save_pretrained(tmp_path)
-    assert before == read([model]) == read([LlamaForCausalLM.from_pretrained(tmp_path).train()])
+    assert before == read(model) == read(LlamaForCausalLM.from_pretrained(tmp_path).train())
 
 
 def compiled(rank):

@@ -126,9 +126,8 @@ def under_diloco(rank, plan, number):
         life.end(iteration, diloco.members, diloco)
 
     how, end = plan.exits.get(rank.site, ("break", LONGER))
-    for_each(how, diloco.iterations((LONGER if plan.exits else COUNT) if number else 4 * ROUND), end - 1, train)
-    if plan.exits:
-        diloco.finish()
+    with diloco:
+        for_each(how, diloco.iterations((LONGER if plan.exits else COUNT) if number else 4 * ROUND), end - 1, train)
     return flat(life.model), diloco.members
 
 

@@ -110,7 +110,7 @@ def test_a_buffer_may_be_none_until_the_first_pass(sites, wrap):
 @pytest.mark.parametrize("diloco", [False, True])
 def test_what_ddp_would_keep_equal_may_not_drift_apart(sites, diloco):
     sites.launch(with_a_late_buffer, wrap=ddp, persistent=False, diloco=diloco)
-    assert failed(sites.ends(), "BraidError" if diloco else "DivergedError", "persistent=True, or call ignore('mean')")
+    assert failed(sites.ends(), "DivergedError", "persistent=True, or call ignore('mean')")
 
 
 def holding(attributes=None, **buffers):
@@ -268,7 +268,7 @@ def test_large_and_odd_attributes_are_passed_over():
     undeclared.begin()
     claims = []
     for model.scale in (1, 2, 1):
-        undeclared.look(afresh=True)
+        undeclared.look(afresh=True, expects_a_site=False)
         claims.append(undeclared.claim())
     assert claims[0] == claims[2] != claims[1]
 

@@ -7,13 +7,16 @@ from typing import Any
 
 import torch
 
+from ...errors import BraidError
 from .._data._staging import local
 from .._models._guard import digest
 
 Tensor = torch.Tensor
+Gather = Callable[[list[int]], list[list[int]]]  # gives the numbers of each rank of the site
 
 # What a sync does with a weight: the most that it needs at any rank of any member.
 LEAVE, AVERAGE, STEP = range(3)
+_MODULUS, _ODD, _CHUNK = 1 << 56, 0x2545F4914F6CDD1D, 1 << 20
 
 
 class Freezes:
@@ -30,8 +33,8 @@ class Freezes:
         self._own, self._common = own, common
         self.sent: Mapping[str, Tensor] = {}
         self.loaded: set[str] | None = None
-        self._as_synced: dict[str, int] = {}  # the digests of those that were still at their last sync
-        # For a checkpoint: a digest of the ranks' layouts, and then for each weight one of all their digests above, or 0.
+        self._as_synced: dict[str, int] = {}  # the checksums of those that were still at their last sync
+        # For a checkpoint: 0, and then for each weight the whole one's checksum, or 0 unless all ranks have one above.
         self._of_site: list[int] = []
         self._is_unchecked = False  # those are a checkpoint's
 
@@ -46,29 +49,43 @@ class Freezes:
         own = self._own[name]
         if torch.equal(local(own), local(self._common[name]).to(own.dtype)):
             return LEAVE
-        return AVERAGE if self._as_synced.get(name) == digest(own) else STEP
+        return AVERAGE if self._as_synced.get(name) == _checksum(own) else STEP
 
     def note_sync(self, name: str, was_still: bool) -> None:
         self._as_synced.pop(name, None)
         if was_still:
-            self._as_synced[name] = digest(self._own[name])
+            self._as_synced[name] = _checksum(self._own[name])
 
     @torch.no_grad()
-    def compare_ranks(self, at_any_rank: Callable[[bool], bool], from_each_rank: Callable[[list[int]], list[list[int]]]) -> None:
+    def compare_ranks(self, at_any_rank: Callable[[bool], bool], from_each_rank: Gather) -> None:
         """Before each round, at every rank of the site. One shard, which may be empty, cannot show if a weight has changed."""
         loaded, self._of_site = self._of_site if self._is_unchecked else [], []
         names, self._is_unchecked = sorted(self._own), False
         if not at_any_rank(bool(loaded or self._as_synced)):
             return
-        now = {name: digest(self._own[name]) for name, number in zip(names, loaded[1:]) if number}
-        layout = digest([_layout(self._own[name]) for name in names]) or 1
-        rows = from_each_rank([layout, *((now if loaded else self._as_synced).get(name, 0) for name in names)])
-        found = [digest(column) if all(column) else 0 for column in zip(*rows)]
-        if not loaded:
-            self._of_site = found if len(rows) > 1 else []
-        elif loaded[0] == found[0]:  # or else the shards are other ones, and the letters must do
-            unchanged = [name for name, was, number in zip(names, loaded[1:], found[1:]) if was and was == number]
-            self._as_synced, self._of_site = {name: now[name] for name in unchanged}, loaded
+        now = {name: _checksum(self._own[name]) for name, number in zip(names, loaded[1:]) if number}
+        if loaded and loaded[0]:
+            self._compare_as_before(loaded, now, at_any_rank, from_each_rank)
+            return
+        sums = now if loaded else self._as_synced
+        rows = from_each_rank([-1 if name not in sums else sums[name] * _is_first_copy(self._own[name]) for name in names])
+        self._of_site = loaded or [0, *(0 if -1 in column else 1 + sum(column) % _MODULUS for column in zip(*rows))]
+        if loaded:
+            unchanged = [name for name, was, column in zip(names, loaded[1:], zip(*rows)) if was == 1 + sum(column) % _MODULUS]
+            self._as_synced = {name: now[name] for name in unchanged}
+
+    def _compare_as_before(self, loaded: list[int], now: dict[str, int], at_any_rank: Callable[[bool], bool], from_each_rank: Gather) -> None:
+        """Older checkpoints have digests of the shards, after one of their layout. With others, one rank's letters must do."""
+        names, own = sorted(self._own), self._own
+        rows = from_each_rank([digest([_layout(own[name]) for name in names]) or 1, *(digest(own[name]) * (name in now) for name in names)])
+        layout, *found = map(digest, zip(*rows))
+        if layout == loaded[0]:
+            self._as_synced = {name: now[name] for name, was, number in zip(names, loaded[1:], found) if was == number}
+        elif unsure := [name for name in now if at_any_rank(name in (self.loaded or ()) and self.need_of(name) == STEP)]:
+            raise BraidError(
+                f"this checkpoint is of an older release and other shards, and does not say whether the frozen {unsure[0]} is due "
+                "another outer step: resume with the mesh that saved it, and change that at a later checkpoint"
+            )
 
     @torch.no_grad()
     def save(self) -> str:
@@ -86,7 +103,27 @@ class Freezes:
         self._of_site, self._is_unchecked = list(map(int, numbers)), True
         saved = dict(zip(sorted(self._own), letters))
         self.loaded = {name for name, letter in saved.items() if letter != "-"} if saved else None
-        self._as_synced = {name: digest(self._own[name]) for name, letter in saved.items() if letter == "a"}
+        self._as_synced = {name: _checksum(self._own[name]) for name, letter in saved.items() if letter == "a"}
+
+
+def _checksum(weight: Tensor) -> int:
+    """Of this rank's shard. Each element counts by itself, so the shards' add up to the same however a weight is cut."""
+    total = 0
+    for chunk in local(weight).detach().flatten().split(_CHUNK):
+        words = chunk.double().view(torch.int64) if len(chunk) else torch.zeros(0, dtype=torch.int64)
+        for _ in range(2):
+            words = (words ^ words >> 32) * _ODD
+        total += int((words >> 8).sum())
+    return total % _MODULUS
+
+
+def _is_first_copy(weight: Any) -> bool:
+    """Whether no earlier rank of the site holds the same shard."""
+    if not hasattr(weight, "device_mesh"):
+        return torch.distributed.get_rank() == 0
+    mesh = weight.device_mesh
+    places = zip(weight.placements, mesh.get_coordinate() or (), strict=False)
+    return bool((mesh.mesh == 0).any()) and not any(index and placement.is_replicate() for placement, index in places)
 
 
 def _layout(weight: Any) -> object:

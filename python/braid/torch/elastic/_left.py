@@ -1,8 +1,7 @@
-"""Until DiLoCo's last sync, the model is the site's own. A script that has left the loop may take it for the common one.
+"""Until DiLoCo's last sync, the model is the site's own. A script that has left the loop must not take it for the common one.
 
-No code of Braid's need run at a ``break``. So the question is asked when the model is saved, which raises only if the
-loop is known to have been left: its iterator has been freed, or its `for` statement is no longer running.
-Once it has been freed no loop can go on, so to run the model or to list its parameters raises too.
+So Braid must hear when the loop is left. Python tells it of the end of a `with` block, and of a `for` statement that alone
+holds its iterator. Any other way of taking the iterations is refused.
 """
 
 from __future__ import annotations
@@ -11,31 +10,31 @@ import contextlib
 import dis
 import functools
 import inspect
-import traceback
 from collections.abc import Callable, Iterator
-from types import CodeType, FrameType
+from types import FrameType
 from typing import Any
 
 import torch
 
 from ...errors import BraidError
-from .._compat.stack import current_frames
 from ._passed import Embargo
 
 _LEFT = (
     "DiLoCo's loop was left before its last sync, so this model is not the other sites': call diloco.finish() first, "
     "or use it inside `with diloco.own_model():` if that is meant"
 )
+_UNSEEN = (
+    "DiLoCo cannot tell when this loop is left, and each site would then keep its own model: put `with diloco:` around the loop, "
+    "and use the model after that block. Only a plain `for iteration in diloco.iterations(n)`, outside any generator, needs none"
+)
 
 
-@functools.lru_cache(maxsize=64)
-def _lines_of_loop(code: CodeType, offset: int) -> range:
-    """Those of the `for` statement that is asking for an item there, if one is."""
-    asking = [each for each in dis.get_instructions(code) if each.offset <= offset][-1]
-    if asking.opname != "FOR_ITER":
-        return range(0)
-    lines = [line for start, end, line in code.co_lines() if line and asking.offset < end and start < asking.argval]
-    return range(min(lines), max(lines) + 1)
+def _is_plain_for(frame: FrameType | None) -> bool:
+    """Whether a `for` statement is asking for its iterator there. One in a generator may be left suspended."""
+    if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
+        return False
+    ahead = (each.opname for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti and each.opname != "EXTENDED_ARG")
+    return (next(ahead, ""), next(ahead, "")) == ("GET_ITER", "FOR_ITER")
 
 
 class _Parameters:
@@ -53,40 +52,31 @@ class _Parameters:
 
 
 class OwnModel:
-    """From begin() to lift(), refuses to save or copy the model once its loop has been left."""
+    """From refuse() to lift(), to save, copy or run the model raises, as does listing its parameters.
+
+    Attributes:
+        is_own: The loop has begun and has not ended, and the script has not said that it will keep the model.
+        in_block: The script is inside `with diloco:`.
+    """
 
     def __init__(self, model: torch.nn.Module) -> None:
-        self._model, self._embargo, self._allowed = model, Embargo(), 0
-        self._loops: list[tuple[int, CodeType, range]] = []  # their frames are not kept, or their variables would be
-        self._is_watching = self._is_left = False
-        self._guards = contextlib.ExitStack()
+        self._model, self._allowed, self._guards = model, 0, contextlib.ExitStack()
+        self.is_own = self.in_block = False
 
-    def begin(self) -> None:
-        self._embargo, self._is_watching = Embargo([self._model], self._check), True
-
-    def lift(self) -> None:
-        self._is_watching = False
-        self._embargo.lift()
-        self._guards.close()
-
-    def note_freed(self) -> None:
-        self._is_left = True
-        for module in self._model.modules() if self._is_watching else ():
+    def refuse(self) -> None:
+        self.lift()
+        if not self.is_own:
+            return
+        embargo = Embargo([self._model], self._check)
+        self._guards.callback(embargo.lift)
+        for module in self._model.modules():
             if not isinstance(module, torch.jit.ScriptModule) and "named_parameters" not in vars(module):
-                self._guards.callback(module.register_forward_pre_hook(self._embargo, prepend=True).remove)
+                self._guards.callback(module.register_forward_pre_hook(embargo, prepend=True).remove)
                 vars(module)["named_parameters"] = _Parameters(module, self._check)
                 self._guards.callback(vars(module).pop, "named_parameters", None)
 
-    def note_askers(self, frame: FrameType | None) -> None:
-        """An iterator only passes the iterations on. A generator may do so, as a progress bar does, or be the loop itself."""
-        self._loops = []
-        while frame := frame and frame.f_back:
-            code = frame.f_code
-            if code.co_name != "__next__":
-                lines = _lines_of_loop(code, frame.f_lasti)
-                self._loops += [(id(frame), code, lines)] if lines else []
-                if not code.co_flags & inspect.CO_GENERATOR:
-                    return
+    def lift(self) -> None:
+        self._guards.close()
 
     @contextlib.contextmanager
     def allowed(self) -> Iterator[None]:
@@ -97,13 +87,27 @@ class OwnModel:
             self._allowed -= 1
 
     def _check(self) -> None:
-        if self._allowed:
-            return
-        frames = (each for top in current_frames().values() for each in traceback.walk_stack(top))
-        running = {(id(frame), frame.f_code): line for frame, line in frames}
-        for number, code, lines in self._loops:
-            suspended_at = lines[0] if code.co_flags & inspect.CO_GENERATOR else 0
-            if running.get((number, code), suspended_at) not in lines:
-                raise BraidError(_LEFT)
-        if self._is_left:
+        if not self._allowed:
             raise BraidError(_LEFT)
+
+
+class Iterations:
+    """Those that ``take`` gives, until it gives None. Several loops may have some each."""
+
+    def __init__(self, take: Callable[[], int | None], model: OwnModel) -> None:
+        self._take, self._model = take, model
+
+    def __iter__(self) -> Iterator[int]:
+        frame = inspect.currentframe()
+        return self._for_statement() if not self._model.in_block and _is_plain_for(frame and frame.f_back) else self
+
+    def __next__(self) -> int:
+        if not self._model.in_block:
+            raise BraidError(_UNSEEN)
+        return next(iter(self._take, None))
+
+    def _for_statement(self) -> Iterator[int]:
+        try:
+            yield from iter(self._take, None)
+        finally:
+            self._model.refuse()

@@ -10,14 +10,12 @@ A *round* is one of Elastic's iterations. It syncs one fragment of the weights, 
 The last round sends every fragment, after all its iterations. A site that catches up passes over the rounds that have
 committed, and trains the whole of the next. So no site enters a step early, and starts the others' grace or timeout.
 
-The model is written only while the script asks for an iteration, or calls finish(). No code of Braid's need run at a ``break``,
-so nothing depends on seeing one. See journal/diloco.md.
+The model is written only while the script asks for an iteration, or calls finish(). See journal/diloco.md.
 """
 
 from __future__ import annotations
 
 import functools
-import inspect
 import multiprocessing.util
 import operator
 import warnings
@@ -30,7 +28,7 @@ import torch
 from ...errors import BraidError, JobEndedError
 from .._layout import log
 from ._common import Common, Exchange, Outer, copy_all
-from ._left import OwnModel
+from ._left import Iterations, OwnModel
 from ._progress import Progress
 from ._rates import OuterRates, Used
 from ._rounds import Rounds
@@ -107,7 +105,7 @@ class DiLoCo:
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._used, common=common, outer=self._rates)
         self.site, self.rank = self._rounds.site, self._rounds.rank
-        self._is_resumed = self._has_ended = False
+        self._is_resumed = self._has_ended = self._is_closed = False
         self._run: Iterator[int] | None = None  # it outlives the script's loops, for finish()
         self._count, self._cancel_exit = 0, lambda: None
 
@@ -115,6 +113,17 @@ class DiLoCo:
     def members(self) -> list[str]:
         """The sites that were in the last sync."""
         return self._rounds.members
+
+    def __enter__(self) -> DiLoCo:
+        """Inside the block the model is this site's own, and the iterations may be taken in any way. Its end calls finish()."""
+        self._own_model.in_block = True
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        self._own_model.in_block = False
+        if error is None and self._own_model.is_own and not self._is_closed:
+            self.finish()
+        self._own_model.refuse()
 
     def ignore(self, *names: str) -> None:
         """Let each site have its own attributes and unsaved buffers of these names, and with "lr" its own inner rates."""
@@ -129,7 +138,8 @@ class DiLoCo:
         """Yield the numbers of the iterations that this site is to train, from 0 or its checkpoint's, and up to ``count``.
 
         They jump when it has caught up. Once they end, the model has the same bits at every site.
-        If the loop is left early, the model stays this site's own until finish(), and to save it raises.
+        If the loop is left early, the model stays this site's own until finish(), and to use it raises.
+        Any loop but a plain `for` over them must be inside `with diloco:`.
         Raises as Elastic.attempts() does.
         """
         if self._run:
@@ -140,7 +150,7 @@ class DiLoCo:
         self._progress.save_schedule()
         self._count = operator.index(count)
         self._run = self._iterations()
-        return iter(self._for_script(self._run).__next__, None)  # which a wrapper's `yield from` cannot close
+        return Iterations(self._take, self._own_model)
 
     def finish(self) -> None:
         """After a loop that may have been left early, at every rank: take the last sync, of all that the sites have trained.
@@ -150,8 +160,7 @@ class DiLoCo:
         """
         self._progress.has_stopped = True
         self._rounds.stopped_at = self._progress.next if self._progress.next < self._count else None
-        with self.own_model():
-            next(self._run or iter(()), None)
+        self._take()
         if not self._has_ended:
             raise BraidError("finish() cannot give the sites one model: iterations() has raised, or was never called")
 
@@ -194,26 +203,22 @@ class DiLoCo:
         ``keep_own`` says that this is meant, as when the run is to resume from a checkpoint.
         """
         if keep_own:
-            self._cancel_exit()
-            self._own_model.lift()
+            self._disown()
+        self._is_closed = True
         self._rounds.close()
 
-    def _for_script(self, run: Iterator[int]) -> Iterator[int]:
-        """Python may close it at any time after a loop is left, or never, so that writes nothing."""
-        try:
-            while True:
-                with self.own_model():
-                    iteration = next(run, None)
-                if iteration is None:
-                    return
-                self._common.freezes.loaded = None
-                self._own_model.note_askers(inspect.currentframe())
-                yield iteration
-        except GeneratorExit:
-            self._own_model.note_freed()
-            if not self._progress.has_stopped:
-                self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
-            raise
+    def _take(self) -> int | None:
+        self._own_model.lift()
+        iteration = next(self._run or iter(()), None)
+        if iteration is not None:
+            self._common.freezes.loaded = None
+        return iteration
+
+    def _disown(self) -> None:
+        """The script no longer needs telling that the model is this site's own."""
+        self._cancel_exit()
+        self._own_model.is_own = False
+        self._own_model.lift()
 
     def _exit_amid_the_run(self) -> None:
         news = (
@@ -233,12 +238,11 @@ class DiLoCo:
         rounds.take_from_first_rank(common.buffers.values())  # a forward pass leaves each rank with its own
         # Unlike atexit's, this call is made in multiprocessing's forked processes too.
         self._cancel_exit = multiprocessing.util.Finalize(None, self._exit_amid_the_run, exitpriority=0).cancel
-        self._own_model.begin()
+        self._own_model.is_own = True
         try:
             yield from self._take_rounds(count)
         finally:
-            self._cancel_exit()
-            self._own_model.lift()
+            self._disown()
         common.reset_model()
         progress.jump_to(max(progress.next, common.iteration))
         if rounds.passed_over and common.iteration != count and not common.early_end:

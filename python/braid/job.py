@@ -45,6 +45,8 @@ def join(
     local_size: int = 1,
     hosts: Mapping[str, Sequence[int]] | None = None,
     ranks: Mapping[str, Sequence[int]] | None = None,
+    own_ranks: Sequence[int] | None = None,
+    teams: int = 1,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     # The same bits on every run. Off because it is slower, 3.49 s against 2.69: turn it on to trace a divergence (journal/schedule.md).
@@ -86,6 +88,8 @@ def join(
         ranks: For sites or hosts that differ, in place of ``local_size`` and ``hosts``: the host of each of a
             site's ranks, such as {"tokyo": [0, 0, 1], "paris": [0, 0, 0]}. Peers have the same place in their
             lists. Lists of different lengths need braid.torch.Sync, which shares out the work.
+        own_ranks: For an elastic job whose sites differ, as braid.torch.Elastic joins it: the host of each of this site's ranks.
+            Those whose numbers differ by a multiple of ``teams`` hold the same part of the model. See docs/agent-protocol.md.
         weights: How many times each site counts in an average, from 1 to 65,535. Default: in
             proportion to its ``ranks``, or else once.
         schedule: How sums travel between sites.
@@ -133,6 +137,8 @@ def join(
         "name": name,
         "local_size": len(here) or local_size,
         "members": ranks,
+        "own_ranks": own_ranks and list(own_ranks),
+        "teams": teams,
         "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
         "weights": weights and dict(weights),
         "schedule": schedule,
@@ -209,6 +215,8 @@ class Job:
         self.members: list[str] = reply.get("members", [])
         self.commits: int = reply["commits"]
         self.behind: bool = reply.get("behind", False)
+        self._groups: list[int] = reply.get("groups", [])  # of the shards that this rank carries
+        self._carriers: list[int] = reply.get("carriers", [])  # with own_ranks, the site's rank that carries each shard
         self.state_wanted = self.returning = False
         self._connection = connection
         connection.timeout = lambda: self.timeout
@@ -320,11 +328,12 @@ class Job:
         if after != self.commits:
             raise BraidError(f"the state is that after {after} commits, and there are now {self.commits}: share the present one before the next step")
         data = bytes_of(as_array(state))
-        self._share_pieces(data.size, [data])
+        self._share_pieces([data.size], [data])
 
-    def _share_pieces(self, size: int, parts: Iterable[Bytes]) -> None:
-        """The state is those, end to end. Each is read before the next is asked for."""
+    def _share_pieces(self, lengths: list[int], parts: Iterable[Bytes]) -> None:
+        """The state is those, end to end, and has a length for each of the rank's groups. Each is read before the next is asked for."""
         self._require_no_step("share_state")
+        size = sum(lengths)
         window, sent, filled = self._fetched.take(min(size, _STATE_WINDOW)), 0, 0
         for piece in parts:
             while piece.size:
@@ -334,7 +343,7 @@ class Job:
                 part, piece = np.split(piece, [window.bytes.size - filled])
                 window.bytes[filled : filled + part.size] = part
                 filled += part.size
-        self._connection.call("share_state", self.timeout, src=window.part(0, filled).wire(), offset=sent, rest=0)
+        self._connection.call("share_state", self.timeout, src=window.part(0, filled).wire(), offset=sent, rest=0, lengths=lengths)
         self._fetched.reset()  # and not after an interrupt, when the agent may still be reading
         self.state_wanted = False
 

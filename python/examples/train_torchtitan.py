@@ -127,10 +127,12 @@ def main():
     parser.add_argument("--backend", default="braid")
     parser.add_argument("--steps", type=int, default=10)
     parser.add_argument("--shards", type=int, default=2, help="ranks at each site")
-    parser.add_argument("--checkpoints", type=os.path.abspath, help="a folder that all sites share, to save in and resume from")
+    parser.add_argument("--checkpoints", type=os.path.abspath, help="a folder to save in and resume from, which the sites need not share")
     args = parser.parse_args()
 
     dist.init_process_group(args.backend)  # Braid: torchtitan uses a process group that exists already
+    if args.checkpoints:
+        braid.torch.fetch_checkpoint(args.checkpoints)  # Braid: for a site whose disk lacks the newest
     with tempfile.TemporaryDirectory() as folder:
         trainer = new_config(args, folder).build()
         (model,) = trainer.engine.model_parts

@@ -109,7 +109,7 @@ def in_a_generator(rank, in_a_block):
         for iteration in iterations:
             learner.learn(iteration, [learner.diloco.rank])
             yield learner.weights()
-            if iteration == LAST:
+            if iteration == 6:
                 break
 
     with learner.diloco if in_a_block else contextlib.nullcontext():
@@ -120,7 +120,7 @@ def in_a_generator(rank, in_a_block):
 
 def test_a_loop_may_be_wrapped_and_in_a_generator(sites):
     sites.launch(in_a_generator, in_a_block=True)
-    assert sites.result() == alone(LAST + 1)
+    assert sites.result() == alone(7)
 
 
 def test_but_only_in_a_block(sites):

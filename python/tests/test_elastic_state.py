@@ -330,17 +330,16 @@ def test_a_difference_is_raised_though_the_step_that_names_it_fails(sites):
 
 
 def plainly(rank):
-    return leaving_once(rank, Trainer().join(3))
+    return leaving_once(rank, Trainer(fsdp(network())).join(3))
 
 
-def test_a_site_whose_ranks_lie_otherwise_on_its_hosts_cannot_join(sites):
+def test_a_site_whose_shards_lie_otherwise_on_its_hosts_cannot_join(sites):
     sites.launch(plainly, hosts=(0, 1))
     sites.wait("there")
     sites.kill("north")
-    for hosts in [(1, 0), (0, 0)]:
-        sites.launch(plainly, "north", hosts=hosts)
-        assert failed(sites.ends("north"), "BraidError", "--node-rank")
-    sites.launch(plainly, "north", hosts=(0, 1))
+    sites.launch(plainly, "north", hosts=(1, 0))
+    assert failed(sites.ends("north"), "BraidError", "--node-rank")
+    sites.launch(plainly, "north", hosts=(0, 0))
     assert sites.result() == alone(4, ranks=6)
 
 
@@ -356,15 +355,15 @@ def joining_one_by_one(rank):
             rank.note("refused")
 
     braid.torch._layout.Run.join = once_the_first_host_is_refused
-    Trainer().join(3)
+    Trainer(fsdp(network())).join(3, {"codec": "raw"})
 
 
 def test_a_host_that_joins_after_its_site_was_refused_is_refused_too(sites):
     sites.launch(plainly, hosts=(0, 1))
     sites.wait("there")
     sites.kill("north")
-    sites.launch(joining_one_by_one, "north", hosts=(1, 0))
-    assert failed(sites.ends("north"), "BraidError", "--node-rank")
+    sites.launch(joining_one_by_one, "north", hosts=(0, 1))
+    assert failed(sites.ends("north"), "BraidError", "different settings")
 
 
 def numbered(rank):

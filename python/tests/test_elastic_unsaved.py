@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import os
 import types
 import weakref
 
@@ -15,7 +16,7 @@ from test_elastic_buffers import Lazy
 
 from braid import BraidError
 from braid.torch.elastic._attributes import Undeclared
-from braid.torch.elastic._packed import Packed, unpack
+from braid.torch.elastic._packed import Packed, joined, unpack
 from braid.torch.elastic._unsaved import Unsaved
 
 
@@ -30,9 +31,9 @@ def stopping(rank, at_all=True):
 class Cache(torch.nn.Module):
     """Its size is its site's own."""
 
-    def __init__(self, site):
+    def __init__(self):
         super().__init__()
-        self.needed, self.cached = lambda: 2 + SITES.index(site), 1
+        self.needed, self.cached = lambda: 2 + SITES.index(os.environ["BRAID_SITE"]), 1
         self.register_buffer("cache", torch.ones(1), persistent=False)
 
     def forward(self, x):
@@ -49,7 +50,7 @@ class Features(torch.nn.Module):
         super().__init__()
         self.register_buffer("random", drawn(site), persistent=False)
         self.register_buffer("passes", torch.zeros(()), persistent=saves_its_count)
-        self.cache = Cache(site)
+        self.cache = Cache()
 
     def forward(self, x):
         self.passes = self.passes + 1
@@ -130,7 +131,7 @@ def begun(model, *ignored):
 
 def hand_over(peer, own):
     index, tensors = peer.save()
-    own.load(*unpack(Packed(index, dict(enumerate(tensors))).whole()))
+    own.load(*next(unpack(joined([Packed(index, dict(enumerate(tensors)))]))))
 
 
 def in_a_cycle(number):

@@ -12,7 +12,7 @@ from sites import Trainer, ddp, failed, fsdp, network, sites  # noqa: F401
 from test_elastic_state import Forgetful, Held, relaunch_north
 from torch.distributed.tensor.placement_types import _StridedShard
 
-from braid.torch.elastic._packed import Packed, unpack
+from braid.torch.elastic._packed import Packed, joined, unpack
 from braid.torch.elastic._state import _digests
 
 PAIRS = {
@@ -43,7 +43,7 @@ def test_values_arrive_as_they_were_and_what_the_script_has_allowed_stays_so():
     values += [b"one", bytearray(b"one")]
     with torch.serialization.safe_globals([np.ndarray]):
         allowed = set(torch.serialization.get_safe_globals())
-        arrived, _ = unpack(Packed(values, {}).whole())
+        arrived, _ = next(unpack(joined([Packed(values, {})])))
         assert set(torch.serialization.get_safe_globals()) == allowed
     np.testing.assert_equal(arrived, values)
     assert _digests({"values": arrived}) == _digests({"values": values})
@@ -126,7 +126,7 @@ def test_bytes_that_differ_say_how_to_allow_that(sites):
 def test_the_placement_of_fsdp_under_tensor_parallelism_travels():
     """PyTorch 2.11 does not allow it by itself."""
     placement, allowed = _StridedShard(0, split_factor=2), set(torch.serialization.get_safe_globals())
-    assert unpack(Packed(placement, {}).whole())[0] == placement
+    assert next(unpack(joined([Packed(placement, {})])))[0] == placement
     assert set(torch.serialization.get_safe_globals()) == allowed
 
 

@@ -34,6 +34,12 @@ def test_streaming_diloco(lab):
     train(lab, "train_diloco.py", ["--iterations=18", "--inner-steps=8"], seats(1))
 
 
+def test_elastic_with_one_batch_size_on_unequal_sites(lab):
+    layouts = seats(1), {"east": [0, 1], "west": [0], "north": [0, 0, 0]}
+    runs = [train(lab, "train_elastic.py", ["--batches=12"], layout) for layout in layouts]
+    assert [[record["batch"] for record in records] for records in runs] == [list(range(1, 13))] * 2
+
+
 def test_torchft(lab):
     iterations_for_a_step = {"diloco": 4, "localsgd": 4, "ddp": 1}
 

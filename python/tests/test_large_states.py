@@ -8,7 +8,7 @@ import torch
 from conftest import each
 
 import braid
-from braid.torch.elastic._packed import Packed, unpack
+from braid.torch.elastic._packed import Packed, joined, unpack
 
 
 def test_tensors_come_back_as_they_were():
@@ -18,8 +18,8 @@ def test_tensors_come_back_as_they_were():
     odd = [image[:, 1], image[:0], torch.ones(1).expand(4), complex_row.conj(), image.to_sparse()]
     tensors = dict(enumerate(plain + odd))
     packed = Packed("described", tensors)
-    data = packed.whole()
-    description, got = unpack(data)
+    data = joined([packed])
+    ((description, got),) = unpack(data)
     data[:] = 0
     assert description == "described" and packed.size == sum(piece.size for piece in packed.pieces())
     torch.testing.assert_close(got, tensors, rtol=0, atol=0)
@@ -41,8 +41,8 @@ def test_a_state_passes_through_a_window(team, monkeypatch, size):
         job.barrier()
         if job.state_wanted:
             with pytest.raises(KeyboardInterrupt):
-                job._share_pieces(size, cut_short())
-            job._share_pieces(size, np.split(state, [7, 7, 2500]))
+                job._share_pieces([size], cut_short())
+            job._share_pieces([size], np.split(state, [7, 7, 2500]))
 
     with ThreadPoolExecutor() as pool:
         fetched = pool.submit(east.catch_up)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -120,6 +121,16 @@ def test_torchtitan_saves_while_it_trains(lab, tmp_path):
     command = EXAMPLES / "train_torchtitan.py", "--steps=5", "--checkpoints", tmp_path / "saved"
     check_one_model(ranks := run(lab, *command))
     (tmp_path / "saved/step-5").rename(tmp_path / "last")  # which it waited for
+    resumed = run(lab, *command)
+    assert resumed[0]["loss"] == pytest.approx(ranks[0]["loss"][4:]) and resumed[3]["weights"] == ranks[0]["weights"]
+
+
+def test_torchtitan_resumes_with_a_disk_at_each_site_though_one_is_empty(lab, tmp_path):
+    own_folder = {"type=os.path.abspath": 'type=lambda path: os.path.join(path, os.environ["BRAID_SITE"])'}
+    command = variant(tmp_path, "train_torchtitan.py", own_folder), "--steps=5", "--checkpoints", tmp_path
+    ranks = run(lab, *command)
+    shutil.rmtree(tmp_path / "east")
+    shutil.rmtree(tmp_path / "west/step-5")
     resumed = run(lab, *command)
     assert resumed[0]["loss"] == pytest.approx(ranks[0]["loss"][4:]) and resumed[3]["weights"] == ranks[0]["weights"]
 

@@ -34,6 +34,7 @@ type question struct {
 	Call *uint64 `json:"call,omitempty"` // the number of a roll call
 	Port uint16  `json:"port,omitempty"`
 	Died string  `json:"died,omitempty"` // news that no step has carried: see tellOfDeath
+	Bid  bool    `json:"bid,omitempty"`
 
 	Order *order `json:"order,omitempty"`
 }
@@ -45,6 +46,7 @@ type answer struct {
 	Held   uint64 `json:"held"`    // the first step whose results are held back
 
 	Frozen *frozen `json:"frozen,omitempty"`
+	Bid    *bid    `json:"bid,omitempty"`
 }
 
 // A line is a stream between two agents.
@@ -110,6 +112,8 @@ func (a *agent) answer(l *line, born time.Time) {
 		a.mu.Unlock()
 		var reply answer
 		switch {
+		case q.Bid:
+			reply.Bid = j.ownBid()
 		case q.Died != "" && j != nil:
 			j.death.Store(&q.Died)
 		case q.Call == nil && q.Hold == nil && q.Order == nil:

@@ -131,7 +131,7 @@ func (r *rank) catchUp() (reply, error) {
 	case <-r.ctx.Done():
 		return reply{}, r.ctx.Err()
 	}
-	r.state = c.states[j.groups[r.localRank]]
+	r.state = joinParts(c.states, j.groups[r.localRank])
 	return reply{Commits: j.lib.Commits(), Members: j.lib.Members(), Length: len(r.state)}, c.err
 }
 

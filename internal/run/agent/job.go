@@ -34,7 +34,12 @@ type job struct {
 
 	lib     *braid.Job
 	joinErr error
-	groups  []int // by local rank
+	groups  [][]int // by local rank, its own first
+
+	// If the job lists its own site's ranks: see deal.go. The first two are set with the above.
+	deal     deal
+	carriers []int
+	bid      atomic.Pointer[bid]
 
 	death atomic.Pointer[string] // see tellOfDeath
 
@@ -153,10 +158,14 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	j.groups, err = groupsOf(j.self, endpoint.Sites(), spec)
+	if spec.OwnRanks != nil {
+		return j.joinDealt(ctx, endpoint, cfg)
+	}
+	groups, err := groupsOf(j.self, endpoint.Sites(), spec)
 	if err != nil {
 		return err
 	}
+	j.groups = slices.Collect(slices.Chunk(groups, 1))
 	if j.elastic() && j.spec.Members == nil {
 		_, hosts, _ := positionOf(j.self, spec.Spares, endpoint.Sites(), spec.Hosts) // groupsOf has checked it
 		cfg.Groups = hosts * j.spec.LocalSize
@@ -196,12 +205,7 @@ func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, 
 // positionOf finds this host among the job's hosts at its site. Ranks pair up across
 // sites by that position, so all sites that take part must have the same number of hosts.
 func positionOf(self braid.Addr, spares map[string]map[int]int, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
-	for dead, spare := range spares[self.Site] {
-		if spare == self.Host {
-			self.Host = dead // whose place it has
-			break
-		}
-	}
+	self.Host = listedAs(self, spares)
 	listed := func(site string) []int { return slices.Compact(slices.Sorted(slices.Values(hosts[site]))) }
 	counts := map[string]int{}
 	for _, site := range sites {

@@ -60,7 +60,7 @@ func (r *rank) wait(s *step, o *operation) error {
 
 func (r *rank) groupOf(req request) (number int, g *braid.Group, err error) {
 	if req.Group == nil {
-		return r.job.groups[r.localRank], r.group, nil
+		return r.job.groups[r.localRank][0], r.group, nil
 	}
 	g, err = r.job.lib.Group(*req.Group)
 	return *req.Group, g, err

@@ -50,8 +50,9 @@ type request struct {
 	Root  int    `json:"root"`
 	Index int    `json:"index"`
 
-	Offset int `json:"offset"` // share_state and take_state
-	Rest   int `json:"rest"`
+	Offset  int   `json:"offset"` // share_state and take_state
+	Rest    int   `json:"rest"`
+	Lengths []int `json:"lengths"` // of each group's part
 
 	Address  string `json:"address"` // dial
 	Greets   bool   `json:"greets"`
@@ -77,6 +78,8 @@ type jobSpec struct {
 	LocalSize     int                    `json:"local_size"`
 	Hosts         map[string][]int       `json:"hosts"`
 	Members       map[string][]int       `json:"members"`
+	OwnRanks      []int                  `json:"own_ranks"` // the host of each of this site's ranks: see deal.go
+	Teams         int                    `json:"teams"`
 	Weights       map[string]int         `json:"weights"`
 	Schedule      string                 `json:"schedule"`
 	Reproducible  bool                   `json:"reproducible"`
@@ -132,6 +135,8 @@ type reply struct {
 	Length      int      `json:"length,omitempty"`
 	Missed      bool     `json:"missed,omitempty"` // see braid.Job.AskForSeat
 	SeatPending bool     `json:"seat_pending,omitempty"`
+	Groups      []int    `json:"groups,omitempty"`   // of the shards that the rank carries, in their order
+	Carriers    []int    `json:"carriers,omitempty"` // the site's rank that carries each shard
 
 	objectReply
 }

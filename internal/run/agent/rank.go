@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ type rank struct {
 	localRank int
 	sites     []string // the job's, as it was first told them; set before it is seated
 	group     *braid.Group
+	carried   []*braid.Group // that, and any others whose state it has
 	listener  *braid.Listener
 	objects   objects
 	outlasts  bool // it will listen again at the next agent; set before its port is listed
@@ -279,10 +281,14 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if err := j.checkFounding(spec.Ticket); err != nil {
 		return reply{}, err
 	}
-	r.group, err = j.lib.Group(j.groups[index])
-	if err != nil {
-		return reply{}, err
+	for _, number := range j.groups[index] {
+		group, err := j.lib.Group(number)
+		if err != nil {
+			return reply{}, err
+		}
+		r.carried = append(r.carried, group)
 	}
+	r.group = r.carried[0]
 	if !spec.CheckFounders {
 		j.lib.SkipFounderCheck()
 	}
@@ -291,7 +297,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 		r.sites = spec.Ticket.Sites
 	}
 	return reply{Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
-		Members: j.lib.Members(), Behind: j.lib.Behind()}, nil
+		Members: j.lib.Members(), Behind: j.lib.Behind(), Groups: j.groups[index], Carriers: j.carriers}, nil
 }
 
 func (r *rank) commit(req request) {
@@ -323,7 +329,8 @@ func (r *rank) commit(req request) {
 	var answer reply
 	if decided {
 		r.job.advance(r.localRank, s)
-		answer = reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted(), Returning: r.job.lib.Returning()}
+		answer = reply{Commits: s.commits, Members: s.members, Returning: r.job.lib.Returning(),
+			StateWanted: slices.ContainsFunc(r.carried, (*braid.Group).StateWanted)}
 	}
 	r.background.Go(func() {
 		r.send(req.ID, answer, err)

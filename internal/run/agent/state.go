@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,8 +55,40 @@ func (r *rank) shareState(req request) error {
 		r.sharing = state
 		return nil
 	}
-	r.group.ShareStateAfter(r.job.lib.Commits(), state) // a rank makes one call at a time, and none in a step
-	return nil
+	parts, err := cutParts(state, req.Lengths, len(r.carried))
+	for i, part := range parts {
+		r.carried[i].ShareStateAfter(r.job.lib.Commits(), part) // a rank makes one call at a time, and none in a step
+	}
+	return err
+}
+
+// cutParts returns the state of each of a rank's groups. With one, it need give no length.
+func cutParts(state []byte, lengths []int, groups int) (parts [][]byte, err error) {
+	if lengths == nil {
+		lengths = []int{len(state)}
+	}
+	rest := state
+	for _, length := range lengths {
+		if length >= 0 && length <= len(rest) {
+			parts, rest = append(parts, rest[:length:length]), rest[length:]
+		}
+	}
+	if len(lengths) != groups || len(parts) != groups || len(rest) > 0 {
+		return nil, fmt.Errorf("a state of %d bytes for %d groups cannot have the lengths %v", len(state), groups, lengths)
+	}
+	return parts, nil
+}
+
+// joinParts lays those groups' states end to end.
+func joinParts(states map[int][]byte, groups []int) []byte {
+	if len(groups) == 1 {
+		return states[groups[0]]
+	}
+	var parts [][]byte
+	for _, group := range groups {
+		parts = append(parts, states[group])
+	}
+	return slices.Concat(parts...)
 }
 
 func machineMemory() uint64 {

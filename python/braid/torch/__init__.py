@@ -9,9 +9,13 @@ hsdp(model). To go on when a site is lost, use Elastic, and to sync seldom, DiLo
 The rest is for those who choose what a step is: see docs/python-reference.md.
 """
 
+from ._checkpoints import fetch_checkpoint
 from ._hsdp import hsdp
 from ._steps.sync import Sync
 from .backend import BraidProcessGroup, abort, begin, commit, iteration, settle, site_group
-from .elastic import Attributes, DiLoCo, Elastic
+from .elastic import Attributes, DiLoCo, Elastic, GlobalBatches
 
-__all__ = ["Attributes", "BraidProcessGroup", "DiLoCo", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "iteration", "settle", "site_group"]
+__all__ = [
+    "Attributes", "BraidProcessGroup", "DiLoCo", "Elastic", "GlobalBatches", "Sync",
+    "abort", "begin", "commit", "fetch_checkpoint", "hsdp", "iteration", "settle", "site_group",
+]

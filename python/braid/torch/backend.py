@@ -24,6 +24,7 @@ from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
 from . import _alone, _compat, _ray, _trainers
+from ._checkpoints import complete_save
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -46,6 +47,7 @@ Tensor = torch.Tensor
 _LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
 _UNADAPTED = "FSDP2 waits for each layer's all-reduce between the sites, and cannot overlap them with compute: call braid.torch.hsdp(model)"
 
+_receiving_streams = Streams()  # PyTorch deals 32 in turn, so one for each message would come round to those that FSDP2 holds
 _scripts: weakref.WeakKeyDictionary[dist.ProcessGroup, Script] = weakref.WeakKeyDictionary()  # by world
 
 
@@ -179,7 +181,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         end_forward_steps()
         if self.rank() not in ranks:
             return None
-        group = _group_of(self._store, self.layout.part(ranks, self.sync.job), timeout or self.timeout)
+        group = _group_of(self._store, self.layout.part(ranks, self.sync.job), timeout or self.timeout, nccl_options=options.get("opts"))
         _compat.groups.name(group, options.get("group_name") or "", options.get("group_desc") or "")
         return group
 
@@ -341,7 +343,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         def take(data: Bytes) -> None:
             if data.size != tensor.nbytes:
                 raise BraidError(f"{data.size} bytes were sent to a tensor of {tensor.nbytes}: give both one shape and dtype")
-            with Streams().after(ready):
+            with _receiving_streams.after(ready):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
         address = "" if peer is None else self.layout.cards[peer].address
@@ -396,7 +398,7 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         return work.is_success()
 
 
-def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
+def _new_group(options: Any, nccl_options: Any) -> dist.ProcessGroup:
     store, timeout, world = options.store, options.timeout, dist.group.WORLD
     borrows = isinstance(world, BraidProcessGroup)
     if borrows:
@@ -407,7 +409,7 @@ def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
         if len(layout.by_site) == 1:
             _ray.check_launch([card.host for card in layout.cards])
         return _new_world(store, layout.with_other_sites(store, _setup_time(timeout)), timeout)
-    return _group_of(store, layout, timeout, owns_mailbox=not borrows)
+    return _group_of(store, layout, timeout, owns_mailbox=not borrows, nccl_options=nccl_options)
 
 
 def _prepare_unit(unit: Any, shards: Any) -> None:
@@ -420,13 +422,13 @@ def _spans_sites(ranks: list[int] | None) -> bool:
     return ranks is None or len({cards[rank].site for rank in ranks if 0 <= rank < len(cards)}) > 1
 
 
-def _group_of(store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False) -> dist.ProcessGroup:
+def _group_of(store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False, nccl_options: Any = None) -> dist.ProcessGroup:
     if len(layout.by_site) > 1:
         return BraidProcessGroup(store, layout, timeout, owns_mailbox)
     if owns_mailbox:
         layout.mailbox.close(0)
     # A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own.
-    return native_group(dist.PrefixStore(layout.name, store), layout.rank, len(layout.cards), timeout)
+    return native_group(dist.PrefixStore(layout.name, store), layout.rank, len(layout.cards), timeout, nccl_options)
 
 
 def _new_world(store: Any, layout: Layout, timeout: timedelta) -> BraidProcessGroup:
@@ -489,6 +491,7 @@ def settle(group: Any = None) -> int:
 
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
+_compat.state_dicts.after_each_save(lambda *where: complete_save(*where) if isinstance(dist.group.WORLD, BraidProcessGroup) else None)
 _compat.trainers.let_name_the_backend()
 _compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()

@@ -35,14 +35,14 @@ def default_store() -> Any:
     return dist.distributed_c10d._world.pg_map[dist.group.WORLD][1]
 
 
-def native_group(store: Any, rank: int, size: int, timeout: timedelta, nccl: bool) -> dist.ProcessGroup:
+def native_group(store: Any, rank: int, size: int, timeout: timedelta, nccl: bool, nccl_options: Any = None) -> dist.ProcessGroup:
     """A process group of PyTorch's own: Gloo, and perhaps NCCL for tensors on a GPU."""
     group, kinds = dist.ProcessGroup(store, rank, size), dist.ProcessGroup.BackendType
     gloo = dist.ProcessGroupGloo(dist.PrefixStore("cpu/", store), rank, size, timeout)
     group._set_default_backend(kinds.GLOO)
     group._register_backend(torch.device("cpu"), kinds.GLOO, gloo)
     if nccl:
-        group._register_backend(torch.device("cuda"), kinds.NCCL, _nccl(dist.PrefixStore("cuda/", store), rank, size, timeout))
+        group._register_backend(torch.device("cuda"), kinds.NCCL, _nccl(dist.PrefixStore("cuda/", store), rank, size, timeout, nccl_options))
     elif torch.cuda.is_available():
         group._register_backend(torch.device("cuda"), kinds.GLOO, gloo)
     return group
@@ -68,8 +68,8 @@ def lazy_gloo(store: Any, rank: int, size: int, timeout: timedelta) -> Any:
     return group
 
 
-def _nccl(store: Any, rank: int, size: int, timeout: timedelta) -> Any:
-    options = dist.ProcessGroupNCCL.Options()
+def _nccl(store: Any, rank: int, size: int, timeout: timedelta, given: Any = None) -> Any:
+    options = given if isinstance(given, dist.ProcessGroupNCCL.Options) else dist.ProcessGroupNCCL.Options()
     options._timeout = timeout
     return dist.ProcessGroupNCCL(store, rank, size, options)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import inspect
 import json
 import multiprocessing
 import os
@@ -10,12 +11,16 @@ import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.weak import WeakIdKeyDictionary
+
+from .groups import wrap
+from .trainers import WhenImported
 
 _SAFETENSORS = {"F64": torch.float64, "F32": torch.float32, "F16": torch.float16, "BF16": torch.bfloat16}
 _MOST_HEADER = 100_000_000  # bytes, as that format has it
@@ -119,6 +124,27 @@ def _is_itself(source: Any, parameter: Any) -> bool:
     with suppress(Exception):  # not everything has an address
         return source.data_ptr() == parameter.data_ptr()
     return False
+
+
+def after_each_save(saved: Callable[[Any, Any], None]) -> None:
+    """Call it with the folder and the group of each checkpoint that DCP's ranks write together, in its own format, to a disk."""
+
+    def repair(saver: Any) -> None:
+        from torch.distributed.checkpoint.filesystem import FileSystemWriter
+
+        signature = inspect.signature(saver._save_state_dict)
+
+        def save(theirs: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+            metadata, given = theirs(*args, **kwargs), signature.bind(*args, **kwargs).arguments
+            is_together = given.get("use_collectives", True) and not given.get("no_dist") and not given.get("coordinator_rank")
+            writer = given["storage_writer"]
+            if is_together and getattr(type(writer), "finish", None) is FileSystemWriter.finish and isinstance(writer.path, Path):
+                saved(writer.path, given.get("process_group"))
+            return metadata
+
+        wrap(saver, "_save_state_dict", save)
+
+    WhenImported("torch.distributed.checkpoint.state_dict_saver", repair)
 
 
 def is_saving_thread(thread: threading.Thread) -> bool:

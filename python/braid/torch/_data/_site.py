@@ -1,12 +1,13 @@
 """Collectives among the ranks of one site, on the site's own backend.
 
 A job has as many groups as its largest site has ranks, and each group has one member at every site.
-A site deals the groups to its ranks in turn, so at a smaller site some ranks are in several.
+At a smaller site some ranks are in several. A fixed job deals them in turn, and an elastic one as its agent says.
 A tensor is cut into one shard for each group.
 """
 
 from __future__ import annotations
 
+import functools
 import zlib
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -52,9 +53,9 @@ def _outlasting(timeout: float) -> timedelta:
     return timedelta(seconds=2 * timeout + reprieve(timeout) + 10)
 
 
-def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
+def native_group(store: Any, rank: int, size: int, timeout: timedelta, nccl_options: Any = None) -> dist.ProcessGroup:
     """A process group of PyTorch's own: Gloo, with NCCL for tensors on a GPU."""
-    return _compat.groups.native_group(store, rank, size, timeout, _uses_nccl())
+    return _compat.groups.native_group(store, rank, size, timeout, _uses_nccl(), nccl_options)
 
 
 def threads_group(store: Any, rank: int, size: int, timeout: timedelta) -> _Lent:
@@ -87,6 +88,11 @@ class _Lent:
         return getattr(self.group, name)
 
 
+@functools.cache
+def _dealt(carriers: tuple[int, ...]) -> list[list[int]]:
+    return [[shard for shard, carrier in enumerate(carriers) if carrier == rank] for rank in range(max(carriers) + 1)]
+
+
 @dataclass(frozen=True)
 class Channel:
     """A process group of a site's ranks, for one thread. All must make the same calls in the same order.
@@ -97,11 +103,13 @@ class Channel:
         shards: How many shards a tensor is cut into.
         teams: Ranks whose numbers differ by a multiple of this are a team. ``rank``, ``size`` and all
             the exchanges but exchange() are those of the team. FSDP has one for each part of the model.
+        carriers: The rank that carries each shard, unless they are dealt in turn.
     """
 
     group: Any
     shards: int
     teams: int = 1
+    carriers: tuple[int, ...] = ()
     landing: Landing = field(default_factory=Landing)
 
     @property
@@ -113,12 +121,15 @@ class Channel:
         return self.group.size() // self.teams if self.group else 1
 
     @property
-    def mine(self) -> range:
+    def mine(self) -> Sequence[int]:
         """The shards that this rank carries between sites."""
         return self._shards_of(self.rank)
 
     def in_teams(self, teams: int) -> Channel:
-        return replace(self, shards=self.shards // teams, teams=teams) if self.group else self
+        if not self.group:
+            return self
+        carriers = tuple(rank // teams for rank in self.carriers[self.group.rank() % teams :: teams])
+        return replace(self, shards=self.shards // teams, teams=teams, carriers=carriers)
 
     def cut(self, elements: int) -> list[int]:
         """The length of each shard of so many elements. Only the last are shorter, so padding at the end makes all alike."""
@@ -135,7 +146,7 @@ class Channel:
             rows = lambda everyones: raw(fold(everyones.view(flat.dtype).view(self.size, len(flat)), op))
             totals = self._through_tree(flat, [len(flat)] * self.size, len(flat), rows).split(lengths)
             return [totals[i] for i in self.mine]
-        if self.shards > self.size:
+        if not self._has_one_each:
             shards = flat.split(lengths)
             flat = torch.cat([shards[i] for i in self._by_rank()])
         shares = self._shares(lengths)
@@ -152,7 +163,7 @@ class Channel:
         if self.size == 1:
             return flat
         gathered = self._spread(flat, self._shares(lengths))
-        if self.shards == self.size:
+        if self._has_one_each:
             return gathered
         order = self._by_rank()
         shards = dict(zip(order, gathered.split([lengths[i] for i in order])))
@@ -205,14 +216,18 @@ class Channel:
         sizes = [each * itemsize for each in counts]
         return self.group.tree.combine(raw(own.cpu()), sizes, answer, count * itemsize, _tree.Messages(self.group, limit)).view(own.dtype)
 
-    def _shards_of(self, rank: int) -> range:
-        return range(rank, self.shards, self.size)
+    @property
+    def _has_one_each(self) -> bool:
+        return self.shards == self.size and not self.carriers
+
+    def _shards_of(self, rank: int) -> Sequence[int]:
+        return _dealt(self.carriers)[rank] if self.carriers else range(rank, self.shards, self.size)
 
     def _by_rank(self) -> list[int]:
         return [i for rank in range(self.size) for i in self._shards_of(rank)]
 
     def _shares(self, lengths: list[int]) -> list[int]:
-        if self.shards == self.size:
+        if self._has_one_each:
             return lengths
         return [sum(lengths[i] for i in self._shards_of(rank)) for rank in range(self.size)]
 
@@ -265,14 +280,15 @@ class Site:
         sending, receiving = new_group("sending", outlasting), new_group("receiving", outlasting)
         rank, size = (sending.rank(), sending.size()) if sending else (0, 1)
         counts = {len(hosts) for hosts in (job.ranks or {}).values()}
-        shards, self.groups = size, [None]
+        shards, self.groups = len(job._carriers) or size, job._groups if job._carriers else [None]
+        carriers = tuple(job._carriers) if any(each != shard % size for shard, each in enumerate(job._carriers)) else ()
         if len(counts) > 1 or (counts and sending):
             if (rank, size) != (job.site_rank, len(job.ranks[job.site])):
                 raise BraidError(f"the job lists this rank as number {job.site_rank} of {job.ranks[job.site]}, but it is "
                                  f"{rank} of {size} in its site's group: pass that group, and list the ranks in its order")
             shards = max(counts)
             self.groups = list(range(rank, shards, size))
-        self.sending, self.receiving = Channel(sending, shards), Channel(receiving, shards)
+        self.sending, self.receiving = Channel(sending, shards, 1, carriers), Channel(receiving, shards, 1, carriers)
         self.native = None if store is None else Teams(store, rank, size, outlasting, _uses_nccl())
 
     def close(self) -> None:

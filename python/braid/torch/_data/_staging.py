@@ -8,6 +8,7 @@ once that stream has drained. The caller may therefore use any stream, before an
 
 from __future__ import annotations
 
+import mmap
 import weakref
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ from typing import Any, Iterable, Iterator, Sequence
 import numpy as np
 import torch
 
+from ... import _memory
 from ..._arrays import Bytes
 
 Tensor = torch.Tensor
@@ -78,6 +80,16 @@ def _pin(data: Bytes) -> None:
         raise MemoryError(f"cannot pin {segment.nbytes} bytes (CUDA error {failure}): free memory, or raise ulimit -l")
     _pinned[address] = segment.nbytes
     weakref.finalize(segment, _unpin, address).atexit = False
+
+
+def host_copy_of(tensor: Tensor) -> Tensor:
+    """Room for a tensor with no gaps, pinned if that is on a GPU. PyTorch's own pinned memory is rounded up to a power of two."""
+    if not tensor.is_cuda:
+        return torch.empty_like(tensor)
+    _memory.require(tensor.nbytes)
+    pages = np.frombuffer(mmap.mmap(-1, tensor.nbytes), np.uint8)
+    _pin(pages)
+    return tensor_of(pages, tensor.dtype).as_strided(tensor.shape, tensor.stride())
 
 
 def _unpin(address: int) -> None:

@@ -18,7 +18,6 @@ import secrets
 import sys
 import threading
 import time
-from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
 from types import FrameType
@@ -28,10 +27,10 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from ..._arrays import Bytes
+from ..._arrays import Bytes, reduction
 from ...errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError, SettingsError
 from ...job import _FINISH_TIMEOUT, Job, locate
-from ...step import Step
+from ...step import Handle, Step
 from .. import _compat, _ray
 from .._data._collectives import Collective
 from .._layout import Run, in_background, log
@@ -39,7 +38,7 @@ from .._models._guard import Guard, digest
 from ..backend import BraidProcessGroup
 from ._attributes import Undeclared
 from ._epochs import NUMBER, Call, Epochs, History, Verdict, spelt, statement_of
-from ._packed import Packed
+from ._packed import Packed, joined
 from ._passed import Embargo, PassedEpoch
 from ._replica import MOST_SITES
 from ._state import Digests, State, Stateful, progress_of
@@ -63,8 +62,8 @@ MOST_REFUSALS = 4  # of states that are behind the script. The second is new, un
 ONCE = "each iteration must run one backward pass that reduces gradients, and none may be run outside the loop"
 
 
-def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
-    """Every site has as many hosts as this one, numbered in the same way from its first. ``call`` is given what joins this rank alone."""
+def _join(min_sites: int, teams: int, options: Mapping[str, Any], call: Callable[[Callable[[], Job]], Job]) -> Job:
+    """Of the other sites only the first hosts need be as listed. ``call`` is given what joins this rank alone."""
 
     def listed(site: str, host: int) -> int:
         """A spare goes by the number of the host that it stands in for."""
@@ -72,17 +71,17 @@ def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[
 
     hosts = [0] * dist.get_world_size()
     dist.all_gather_object(hosts, listed(*locate()))
-    if len(set(Counter(hosts).values())) > 1:
-        raise ValueError(f"an elastic job needs equally many ranks on each host, but this site's are on hosts {hosts}")
     _ray.check_launch(hosts, is_wrapped=True)
-    run, rank, places = Run(hosts, elastic=True), dist.get_rank(), sorted(set(hosts))
-    own_first = listed(locate()[0], run.first_host)
+    run, rank, own_site = Run(hosts, elastic=True), dist.get_rank(), locate()[0]
+    own_first, spares = listed(own_site, run.first_host), options.get("spares") or {}
+    guessed = {site: {listed(site, first) + host - own_first for host in hosts} for site, first in run.first_hosts.items()}
     settings = {
-        "hosts": {site: {listed(site, first) + host - own_first for host in hosts} for site, first in run.first_hosts.items()},
+        "hosts": {site: guess | set(spares.get(site, ())) for site, guess in guessed.items()} | {own_site: set(hosts)},
         "local_rank": hosts[:rank].count(hosts[rank]),
         "local_size": hosts.count(hosts[rank]),
-        # The agent pairs ranks by their hosts, and what a rank carries follows from its number.
-        "layout": "" if hosts == sorted(hosts) else str([places.index(host) for host in hosts]),
+        "own_ranks": hosts,
+        "teams": teams,
+        "weights": {own_site: len(hosts)},  # so that every rank counts once
         "exclude_late": True,
         "check_founders": False,  # the start gives them one state
         "timeout": dist.default_pg_timeout.total_seconds(),
@@ -97,7 +96,10 @@ def _join(min_sites: int, options: Mapping[str, Any], call: Callable[[Callable[[
             time.sleep(_PAUSE)
             with suppress(BraidError, TimeoutError):
                 join(timeout=_FINISH_TIMEOUT).close()
-        raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
+        raise BraidError(
+            f"{str(error).partition(', and their ranks')[0]}. Every site must shard the model over equally many ranks. "
+            f"This one does over {teams}, and its ranks are on hosts {hosts}; torchrun's --node-rank sets the order"
+        ) from None
 
 
 def _await_neighbours(job: Job) -> None:
@@ -146,7 +148,7 @@ class Member:
 
     _takes_attributes = False  # as a part of its state
 
-    def __init__(self, min_sites: int, options: Mapping[str, Any] | None, state: Mapping[str, Stateful]) -> None:
+    def __init__(self, min_sites: int, options: Mapping[str, Any] | None, state: Mapping[str, Stateful], teams: int) -> None:
         _compat.version.check_version()
         if isinstance(dist.group.WORLD, BraidProcessGroup):
             raise ValueError('a "braid" world needs all its sites: init_process_group("nccl"), or "gloo", makes one of this site')
@@ -154,10 +156,10 @@ class Member:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         if not os.environ.get("BRAID_JOB"):
             raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
-        job = self._job = _join(min_sites, options or {}, self._new_job)
+        job = self._job = _join(min_sites, teams, options or {}, self._new_job)
         _await_neighbours(job)
-        self.site, self._iteration = job.site, 0
-        self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
+        self.site, self._iteration, self._deal = job.site, 0, (job._carriers, job._groups)
+        self.rank = job.site_ids[job.site] * len(job._carriers) + dist.get_rank()
         self._sync = Unwatched(job, dist.group.WORLD)
         self._site = self._sync.site.sending
         self._replica = self._new_replica(state)
@@ -341,6 +343,7 @@ class Member:
         while True:
             try:
                 self._get_level(iterations)
+                iterations = self._end_now(iterations)
                 if self._epochs.is_over() or self._iteration > iterations or self._iteration == iterations == self._closed_at:
                     return False
                 if self._is_past_closing_steps():
@@ -359,6 +362,10 @@ class Member:
                     self._explain(error)
                     raise
                 self._join_anew()
+
+    def _end_now(self, iterations: float) -> float:
+        """The iteration at which the loop ends, as the state has it."""
+        return iterations
 
     def _is_past_closing_steps(self) -> bool:
         """The state is from those of an epoch that the script is past, and lacks what the members will do after them."""
@@ -412,8 +419,13 @@ class Member:
         job = self._job
         job._join_anew()
         _await_neighbours(job)
+        self._check_shards()
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
         self._offers[:] = _NO_OFFER
+
+    def _check_shards(self) -> None:
+        if (self._job._carriers, self._job._groups) != self._deal:
+            self._leave_if("the job that it had joined is over, and the next has sites of other sizes: launch this site again")
 
     # Sums.
 
@@ -575,7 +587,8 @@ class Member:
                 self._share()
             elif job.state_wanted:
                 # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
-                job.share_state(np.frombuffer(self._first.encode(), np.uint8), after=0)
+                name = np.frombuffer(f"{self._first}\n".encode(), np.uint8)
+                job._share_pieces([name.size] * len(job._groups), [name] * len(job._groups))
             if job.commits > 0:
                 return
             self._start(iterations)
@@ -602,14 +615,14 @@ class Member:
         if part is not None and self._job.commits:
             self._load(part, self._members, first=False)
         elif part is not None:
-            self._first = part.tobytes().decode()
+            self._first = part.tobytes().decode().partition("\n")[0]
 
     def _start(self, iterations: float) -> None:
         """Try to give every site the state of the one that is furthest on, which is the first unless they resume from checkpoints.
 
         If it has been left out, the others wait for the first site, and for any that is or may be further on.
         """
-        job, source, part = self._job, self._first, np.empty(0, np.uint8)
+        job, source, parts = self._job, self._first, []
         if not self._loaded:
             checkpoints = self._site.exchange(self._epochs.began if self._has_checkpoint else _NO_CHECKPOINT)
             self._iteration = max(0, *checkpoints)
@@ -618,12 +631,14 @@ class Member:
             self._offers[job.site_ids[self.site]] = 2 * max(checkpoints) + (len(checkpoints) == 1)
         try:
             with job.step() as step:
-                step.broadcast(np.zeros(1), self._root(source))
+                self._broadcast(step, [np.zeros(1)] * len(job._groups), source)
                 source = self._choose_source(step)
                 if source == self.site:
-                    part = self._state.pack(self._progress(passes_over=iterations <= self._closed_at), with_digests=True).whole()
-                size = step.broadcast(np.array([part.size]), self._root(source)).wait()[0]
-                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), self._root(source)).wait()
+                    progress = self._progress(passes_over=iterations <= self._closed_at)
+                    parts = [joined([each]) for each in self._state.pack(progress, with_digests=True)]
+                sizes = self._broadcast(step, [np.array([part.size]) for part in parts] or [np.array([0])] * len(job._groups), source)
+                handles = self._broadcast(step, parts or [np.empty(size.wait()[0], np.uint8) for size in sizes], source)
+                parts = [handle.wait() for handle in handles]
         except _FAILURES as error:
             job.settle()
             self._behind = job.behind
@@ -638,7 +653,7 @@ class Member:
         if self._site.exchange(job.commits) == {1}:
             if self._offers[job.site_ids[source]] % 2 == 0:
                 raise BraidError(f"only some ranks of {source} have the newest checkpoint: remove it, or give it to them all")
-            self._load(part, [source], first=True)
+            self._load(parts.pop() if len(parts) == 1 else np.concatenate(parts), [source], first=True)
             self._failing_since = None
 
     def _choose_source(self, step: Step) -> str:
@@ -646,24 +661,29 @@ class Member:
         job, ids = self._job, np.arange(MOST_SITES)
         own = np.where(ids == job.site_ids[self.site], self._offers, _NO_OFFER)
         listed = np.isin(ids, [job.site_ids[site] for site in job.sites])
-        present, earlier, listed = step.all_reduce(np.stack([own, self._offers, listed]), "max").wait()
+        table = np.stack([own, self._offers, listed])
+        maxima = [step._operate("all_reduce", table, table.shape, None, group=group, **reduction("int64", "max")) for group in job._groups]
+        present, earlier, listed = maxima[0].wait()
         offers = np.where(present == _NO_OFFER, earlier, present)
         self._offers = np.maximum(offers, own)  # a site that replays the step has had no part in it
         awaited = (offers > present.max()) | ((listed == 1) & (offers == _NO_OFFER))
         chosen = (awaited if awaited.any() else present).argmax()
         return next((site for site in job.sites if job.site_ids[site] == chosen), "a site that joined later")
 
-    def _root(self, site: str) -> int:
-        if site not in self._job.sites:
+    def _broadcast(self, step: Step, arrays: list[Any], site: str) -> list[Handle]:
+        """One in each of the rank's groups."""
+        job = self._job
+        if site not in job.sites:
             raise BraidError(f"the job is still to start, and needs the state of {site}: list that site in BRAID_SITES")
-        return self._job.sites.index(site)
+        pairs = zip(job._groups, arrays, strict=True)
+        return [step._operate("broadcast", array, array.shape, None, group=group, root=job.sites.index(site)) for group, array in pairs]
 
     def _share(self) -> None:
         self._undeclared.note_sharing(is_amid_sum=self._sum is not None)
-        packed = self._pack()
-        self._job._share_pieces(packed.size, packed.pieces())
+        parts = self._pack()
+        self._job._share_pieces([part.size for part in parts], (piece for part in parts for piece in part.pieces()))
 
-    def _pack(self) -> Packed:
+    def _pack(self) -> list[Packed]:
         return self._state.pack(self._progress())
 
     def _progress(self, passes_over: bool = False) -> tuple[Any, ...]:

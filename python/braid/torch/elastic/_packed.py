@@ -8,7 +8,7 @@
 from __future__ import annotations
 
 import io
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -55,12 +55,13 @@ class Packed:
             for piece in raw(tensor).split(_PIECE):
                 yield np.from_dlpack(piece.cpu()).view(np.uint8)  # numpy() would fix the size of its storage for good
 
-    def whole(self) -> Bytes:
-        data, start = np.empty(self.size, np.uint8), 0
-        for piece in self.pieces():
-            data[start : start + piece.size] = piece
-            start += piece.size
-        return data
+
+def joined(parts: Sequence[Packed]) -> Bytes:
+    data, start = np.empty(sum(part.size for part in parts), np.uint8), 0
+    for piece in (piece for part in parts for piece in part.pieces()):
+        data[start : start + piece.size] = piece
+        start += piece.size
+    return data
 
 
 def head_of(data: Bytes) -> tuple[int, Any]:
@@ -72,11 +73,13 @@ def head_of(data: Bytes) -> tuple[int, Any]:
         return end, torch.load(io.BytesIO(data[8:end].data), weights_only=True)
 
 
-def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
-    """The description, and tensors on the CPU that share no memory with the bytes."""
-    start, (description, layouts, tensors) = head_of(data)
-    for number, (shape, stride, dtype) in layouts.items():
-        tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
-        raw(tensor).copy_(torch.from_numpy(data[start : start + tensor.nbytes]))
-        start += tensor.nbytes
-    return description, tensors
+def unpack(data: Bytes) -> Iterator[tuple[Any, dict[int, Tensor]]]:
+    """Of each Packed that they hold, end to end: the description, and tensors on the CPU that share no memory with the bytes."""
+    while data.size:
+        start, (description, layouts, tensors) = head_of(data)
+        for number, (shape, stride, dtype) in layouts.items():
+            tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
+            raw(tensor).copy_(torch.from_numpy(data[start : start + tensor.nbytes]))
+            start += tensor.nbytes
+        yield description, tensors
+        data = data[start:]

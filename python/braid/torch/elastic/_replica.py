@@ -102,18 +102,15 @@ class Gradients:
 
 
 class Shards:
-    """Averages FSDP2's units across the sites, once it has made the site's gradients. ``before`` is called as each unit's pass ends.
-
-    Attributes:
-        teams: How many ranks make one replica.
-    """
+    """Averages FSDP2's units across the sites, once it has made the site's gradients. ``before`` is called as each unit's pass ends."""
 
     def __init__(self, units: Sequence[Unit], sync: Sync, add: Add, before: Callable[[], None]) -> None:
         self._add, self._before, self.sums = add, before, Sums()
         self._forecast = Forecast(sync.job, (parameter for unit in units for parameter in unit.parameters))
-        self.teams = math.lcm(*(self._take_over(unit, f"unit {number}") for number, unit in enumerate(units)))
+        for number, unit in enumerate(units):
+            self._take_over(unit, f"unit {number}")
 
-    def _take_over(self, unit: Unit, name: str) -> int:
+    def _take_over(self, unit: Unit, name: str) -> None:
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
         teams = fsdp.teams_of(unit)
@@ -134,7 +131,6 @@ class Shards:
         unit.before_backward(lambda: unit.holds_back or self._forecast.before_reducing())
         for module in unit.entries:
             module.register_forward_pre_hook(_compat.dynamo.untraced_hook(before_forward), prepend=True)
-        return teams
 
 
 class Buffers:
@@ -145,8 +141,8 @@ class Buffers:
     Where a site's ranks have different buffers, each team does so by itself.
     """
 
-    def __init__(self, module: torch.nn.Module, rank: int) -> None:
-        self._module, self._rank = module, rank
+    def __init__(self, module: torch.nn.Module, rank: int, shards: int) -> None:
+        self._module, self._rank, self._ranks = module, rank, MOST_SITES * shards
         saved = module.state_dict(keep_vars=True).values()
         kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
         self._kept = {name for name, buffer in module.named_buffers() if id(buffer) in kept}
@@ -160,7 +156,7 @@ class Buffers:
 
     def collectives(self, teams: int, lag: int = 0) -> list[Collective]:
         """Sites with a greater ``lag`` come after all the others."""
-        self._agreed, ranks = None, MOST_SITES * torch.distributed.get_world_size()
+        self._agreed, ranks = None, self._ranks
         place = min(lag, (1 << 31) // ranks - 1) * ranks + self._rank
         if self._filled() or teams > 1:  # another team may have some
             self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | place << 32
@@ -194,6 +190,11 @@ class Buffers:
             start += tensor.nbytes
 
 
+def count_teams(state: Mapping[str, object]) -> int:
+    """How many different parts of its modules a site's ranks hold: see Channel."""
+    return math.lcm(*(fsdp.teams_of(unit) for part in state.values() if isinstance(part, torch.nn.Module) for unit in Unit.all_of(part)))
+
+
 class Replica:
     """A site's copy of the modules in an elastic job's state.
 
@@ -209,22 +210,22 @@ class Replica:
         if not wrappers and not units:
             raise ValueError("give Elastic the model as DistributedDataParallel or fully_shard() returned it")
         self._shards = Shards(units, sync, add, self._refuse_old_gradients)
-        self.teams = self._shards.teams
+        self.teams = count_teams(state)
         in_ddp = [parameter for ddp in wrappers for parameter in ddp.parameters() if parameter.requires_grad]
         for parameter in in_ddp:
             parameter.register_hook(lambda gradient: self._refuse_old_gradients())
         self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
-        self._buffers = [Buffers(module, rank) for module in self.models]
+        self._buffers = [Buffers(module, rank, sync.site.sending.shards) for module in self.models]
         self._gradients = [Gradients(ddp, sync, f"model {number}", add) for number, ddp in enumerate(wrappers)]
         self._site, self.buffer_teams = sync.site.sending, 1
         sizes = ([group.size() for group in (unit.shards, unit.replicas) if group is not None] for unit in units)
-        self._only_shards = all(math.prod(each) == self._site.size for each in sizes)  # and so every rank computes the whole model
+        self.only_shards = all(math.prod(each) == self._site.size for each in sizes)  # and so every rank computes the whole model
         self._before_gradients = False
 
     def count_buffer_teams(self) -> int:
         """All ranks share theirs only if they compute the same, unlike those of tensor parallelism, and start with the same. Every rank must call it."""
         alike = len(self._site.exchange(digest([buffers.digests() for buffers in self._buffers]))) == 1
-        return 1 if alike and self._only_shards else self.teams
+        return 1 if alike and self.only_shards else self.teams
 
     def begin(self) -> None:
         self._before_gradients, self._shards.sums = True, Sums()
@@ -254,6 +255,11 @@ class Replica:
             module.zero_grad()
         for i, gradient in zip(kept, gradients):
             self._trained[i].grad = torch.zeros_like(self._trained[i]) if gradient is None else gradient.detach().zero_()
+
+    def scale_gradients(self, factor: float) -> None:
+        """With 0 none are left."""
+        for parameter in self._trained if factor != 1 else ():
+            parameter.grad = parameter.grad.mul_(factor) if factor and parameter.grad is not None else None
 
     def end_pass(self) -> None:
         self._shards.sums.place()

@@ -30,9 +30,9 @@ _UNSYNCED = (
 class _Replica:
     """In place of Elastic's: no gradient leaves the site, and the buffers that travel are copies."""
 
-    def __init__(self, common: Common, rank: int) -> None:
+    def __init__(self, common: Common, rank: int, shards: int) -> None:
         self.teams = self.buffer_teams = common.teams
-        self.models, self.buffers = [common.model], Buffers(common.outgoing, rank)
+        self.models, self.buffers = [common.model], Buffers(common.outgoing, rank, shards)
         self.apply = self.buffers.apply
         self.with_gradients = self.reset_gradients = lambda *unused: None
         self.count_buffer_teams = lambda: common.teams
@@ -47,7 +47,7 @@ class Rounds(Member):
     """
 
     def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, **state: Any) -> None:
-        super().__init__(min_sites, options, {"used": used, **state})
+        super().__init__(min_sites, options, {"used": used, **state}, state["common"].teams)
         self._used, self._common = used, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
@@ -68,7 +68,7 @@ class Rounds(Member):
                 log.warning("%s. It goes on waiting, since the others may be amid a round", error)
 
     def _new_replica(self, state: Mapping[str, Any]) -> Any:
-        return _Replica(state["common"], self.rank)
+        return _Replica(state["common"], self.rank, self._site.shards)
 
     def _fetch_state(self) -> Bytes:
         part = self._job._catch_up(math.inf)
@@ -80,12 +80,8 @@ class Rounds(Member):
         self._used.look_again()  # since a site is about to be compared with this one
         super()._share()
 
-    def _get_ready(self, iterations: float) -> bool:
-        if not self._common.early_end:
-            is_ready = super()._get_ready(iterations)
-            if not self._common.early_end:  # which a state that it has just fetched may have
-                return is_ready
-        return super()._get_ready(self._common.early_end[0] + 1)
+    def _end_now(self, iterations: float) -> float:
+        return self._common.early_end[0] + 1 if self._common.early_end else iterations
 
     def _explain(self, error: BaseException) -> None:
         if type(error) is JobLostError and not error.replaced:
@@ -163,7 +159,7 @@ class Rounds(Member):
 
     def look_at_modules(self, iteration: int) -> None:
         self._looked_at = iteration
-        self._undeclared.look(afresh=True, expects_a_site=self._job.returning)
+        self._undeclared.look(afresh=True, expects_a_site=True)  # its sync may be sent again for one
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""

@@ -1,4 +1,4 @@
-"""An elastic job's state, as the bytes that one rank hands to its peer at another site."""
+"""An elastic job's state, as the bytes that a rank hands to its peers at other sites."""
 
 from __future__ import annotations
 
@@ -18,6 +18,7 @@ from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError
 from .._compat.buffers import slots
 from .._data._site import Channel, Landing
+from .._data._staging import host_copy_of
 from .._models._guard import digest
 from ._packed import Packed, head_of, is_flat, unpack
 from ._unsaved import Unsaved
@@ -46,8 +47,8 @@ class Snapshot(pickle.Pickler):
 
     def __init__(self, content: dict[str, Any], team: Channel, unsaved: Unsaved, keep: Callable[[int, Tensor], Tensor]) -> None:
         super().__init__(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
-        self._size, self._rank, self._unsaved, self._keep = team.size, team.rank, unsaved, keep
-        self._numbers = {id(tensor): number for number, tensor in enumerate(_in_order(content) if team.size > 1 else [])}
+        self._shards, self._mine, self._unsaved, self._keep = team.shards, team.mine, unsaved, keep
+        self._numbers = {id(tensor): number for number, tensor in enumerate(_in_order(content) if team.shards > 1 else [])}
         self._count, self._gpus = max(self._numbers.values(), default=-1) + 1, set()
         self.tensors: dict[int, Tensor] = {}
         with torch.no_grad():
@@ -60,19 +61,20 @@ class Snapshot(pickle.Pickler):
             return NotImplemented
         number, layout, self._count = self._numbers.get(id(tensor), self._count), None, self._count + 1
         if hasattr(tensor, "to_local"):
-            layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
+            layout = _mesh_of(tensor), tensor.placements, tensor.shape, tensor.stride()
             tensor = tensor.to_local()
-        if number % self._size == self._rank:
+        if number % self._shards in self._mine:
             self.tensors[number] = self._keep(number, tensor.detach())
             self._gpus.update([tensor.device] if tensor.is_cuda else [])
         return _Taken, (number, layout)
 
-    def pack(self) -> Packed:
+    def pack(self) -> list[Packed]:
+        """One for each shard that the rank carries."""
         for gpu in self._gpus:
             torch.cuda.synchronize(gpu)  # nothing has waited for the copies
         index, unsaved = self._unsaved.save()
-        tensors = self.tensors | {~place: tensor for place, tensor in enumerate(unsaved)}
-        return Packed({**pickle.loads(self._outline), "unsaved": index}, tensors)
+        outline, own = {**pickle.loads(self._outline), "unsaved": index}, {~place: tensor for place, tensor in enumerate(unsaved)}
+        return [Packed(outline, {n: each for n, each in self.tensors.items() if n % self._shards == shard} | own) for shard in self._mine]
 
 
 def progress_of(part: Bytes) -> Any:
@@ -105,7 +107,7 @@ class State:
             return f". If equal states may differ in those bytes, as pickles do, call ignore({name!r}) before the loop"
         return ""
 
-    def pack(self, progress: Any, with_digests: bool = False) -> Packed:
+    def pack(self, progress: Any, with_digests: bool = False) -> list[Packed]:
         """This rank's part, which must be read before the state changes. ``progress`` travels with it.
 
         With the digests of all that each rank holds, one that loads it learns whether the team's ranks held the same.
@@ -126,7 +128,7 @@ class State:
             if not is_flat(tensor):
                 return tensor.to("cpu", copy=True)
             with torch.inference_mode(False):
-                self._copies[number] = layout, torch.empty_like(tensor, device="cpu", pin_memory=tensor.is_cuda)
+                self._copies[number] = layout, host_copy_of(tensor)
         return self._copies[number][1].copy_(tensor, non_blocking=tensor.is_cuda)
 
     def load(self, part: Bytes, source: list[str], first: bool) -> Any:
@@ -136,20 +138,22 @@ class State:
         loads, that may also have added something, as an optimizer does with its defaults.
         """
         with torch.serialization.safe_globals([_Taken]):
-            parts, shares = zip(*map(unpack, self._gather(part)))
-        mine = parts[self._team.rank]
+            by_rank = [list(unpack(each)) for each in self._gather(part)]
+        (mine, own), (parts, shares) = by_rank[self._team.rank][0], zip(*itertools.chain(*by_rank))
         name = self._first_at_any_rank({leaf for other in parts for leaf in set(mine["digests"]) ^ set(other["digests"])})
         if name:
             error = DivergedError(name, source, [])
             error.args = (f"{error}{self.advice_on(name)}",)
             raise error
         tensors = {number: tensor for share in shares for number, tensor in share.items()}
-        meshes = {_name_of(leaf.device_mesh): leaf.device_mesh for _, leaf in self.named() if hasattr(leaf, "to_local")}
+        meshes = {_mesh_of(leaf): leaf.device_mesh for _, leaf in self.named() if hasattr(leaf, "to_local")}
 
         def put_in(taken: _Taken) -> Tensor:
             if taken.layout is None:
                 return tensors[taken.number]
             mesh, placements, shape, stride = taken.layout
+            if mesh not in meshes:
+                raise BraidError(f"{', '.join(source)} has the mesh {mesh}, and this site {list(meshes)}: they may differ only in their rows")
             return dist.tensor.DTensor.from_local(tensors[taken.number], meshes[mesh], placements, shape=shape, stride=stride)
 
         dicts = copy.deepcopy(mine["outline"], {_Taken: put_in})
@@ -160,7 +164,7 @@ class State:
             load_in_place(stateful, dicts[key])
             if type(stateful).state_dict is torch.optim.Optimizer.state_dict:
                 _undo_casts(stateful.state, stateful.param_groups, dicts[key])
-        self._unsaved.load(mine["unsaved"], {~number: tensor for number, tensor in shares[self._team.rank].items() if number < 0})
+        self._unsaved.load(mine["unsaved"], {~number: tensor for number, tensor in own.items() if number < 0})
         loaded = set(self.digests())
         name = self._first_at_any_rank(saved - loaded if first else saved ^ loaded)
         if name:
@@ -203,9 +207,11 @@ class _Taken:
         return memo[_Taken](self)
 
 
-def _name_of(mesh: Any) -> str:
-    """The same for the corresponding mesh at every site."""
-    return f"{mesh.mesh_dim_names} {tuple(mesh.shape)}"
+def _mesh_of(tensor: Any) -> str:
+    """The same for the corresponding mesh at every site. A larger site has more rows, each of which is a replica."""
+    mesh = tensor.device_mesh
+    rows = "any" if mesh.ndim > 1 and tensor.placements[0].is_replicate() else mesh.shape[0]
+    return f"{mesh.mesh_dim_names} {(rows, *mesh.shape[1:])}"
 
 
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:

@@ -121,7 +121,7 @@ class DiLoCo:
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
         self._own_model.in_block = False
-        if error is None and self._own_model.is_own and not self._is_closed:
+        if error is None and self._run and not self._is_closed:
             self.finish()
         self._own_model.refuse()
 
@@ -271,10 +271,11 @@ class DiLoCo:
             trains = rounds.take_seat() or progress.has_trained
             if not progress.has_trained:
                 exchange = None
+                if rounds.at_any_rank(trains and progress.next != min(common.iteration, end)):
+                    rounds.note_jump()
                 if trains and progress.next != min(common.iteration, end):
                     progress.jump_to(min(common.iteration, end))
                     self._rates.take_synced()
-                    rounds.note_jump()
             if trains:
                 yield from self._train_to(send_at)
             compared = common.iteration if exchange or send_at > common.iteration else self._end_of(number - 2)

@@ -22,12 +22,13 @@ import torch
 from ..._arrays import Bytes
 from ...errors import BraidError, ExcludedError
 from .. import _compat
-from .._data._collectives import Collective
+from .._data._collectives import Collective, all_reduce
+from ._batches import GlobalBatches
 from ._epochs import Epochs, Verdict
 from ._member import MOST_REFUSALS, ONCE, Attempt, Member, OneLoop
-from ._packed import Packed
+from ._packed import Packed, joined
 from ._passed import Embargo
-from ._replica import Replica
+from ._replica import MOST_SITES, Replica, count_teams
 from ._state import Snapshot, Stateful
 
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends: turn that off, and compile only the model"
@@ -58,7 +59,9 @@ class Elastic(Member):
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
         self._snapshot: Snapshot | None = None  # while the iteration's sum has yet to count
         self._void = Embargo()
-        super().__init__(min_sites, options, state)
+        self._batches: GlobalBatches | None = None
+        self._batch_count, self._has_weights = 0, "weights" in (options or {})
+        super().__init__(min_sites, options, state, count_teams(state))
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """As iterations(), but each comes as an Attempt, whose `with` block catches ExcludedError."""
@@ -77,6 +80,21 @@ class Elastic(Member):
         """
         return OneLoop(self._loop(inspect.currentframe(), end, epoch), lambda attempt: attempt.iteration)
 
+    def batches(self, batches: GlobalBatches, count: int) -> Iterator[Attempt]:
+        """In place of attempts(), once: yield attempts until ``count`` batches have counted. In each, ``batches`` has this rank's share.
+
+        An attempt has not ``committed``, and leaves no gradients, if its sum lacks a share. Its batch is then dealt again.
+        """
+        if not self._unused or not any(part is batches for part in self._parts):
+            raise ValueError("give Elastic the GlobalBatches as a part of the state, and make batches() its only loop")
+        if self._has_weights or not self._replica.only_shards:
+            raise ValueError("batches() gives every rank samples of its own, which count alike: it takes no weights or tensor parallelism")
+        self._batches, self._batch_count = batches, count
+        return OneLoop(self._loop(inspect.currentframe(), math.inf, 0), lambda attempt: attempt)
+
+    def _end_now(self, iterations: float) -> float:
+        return self._iteration + self._batch_count - self._batches.number if self._batches else iterations
+
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
         return Replica(state, self._sync, self.rank, self._add)
 
@@ -84,6 +102,8 @@ class Elastic(Member):
         self._least_commits = self._job.commits
         self._snapshot = self._state.snapshot(self._progress())
         self._replica.begin()
+        if self._batches:
+            self._batches.deal(self._job.site_ids[self.site], self._site.rank, self._site.size, self._site.shards)
 
     # The sum.
 
@@ -115,7 +135,7 @@ class Elastic(Member):
             if not has_raised:
                 self._replica.end_pass()
                 self._send(*self._replica.collectives(), *self._guard.collectives())
-                self._sum_until_it_counts()
+                self._sum_batch(self._batches) if self._batches else self._sum_until_it_counts()
         except BraidError as error:
             self._explain(error)
             raise
@@ -125,10 +145,20 @@ class Elastic(Member):
             if has_raised:  # or the others would wait for the rest of its gradients
                 self._job.close()
 
+    def _sum_batch(self, batches: GlobalBatches) -> None:
+        ranks = torch.zeros(MOST_SITES, dtype=torch.int64, device="cpu")
+        ranks[self._job.site_ids[self.site]] = self._site.size
+        self._send(all_reduce([ranks], "max"))
+        self._sum_until_it_counts()
+        factor = batches.count(ranks.tolist())
+        self._replica.scale_gradients(factor)
+        assert self._attempt
+        self._attempt.committed = bool(factor)
+
     def _sum_until_it_counts(self) -> None:
         while (verdict := self._commit()) not in (Verdict.AGREED, Verdict.UNEVEN):
             if verdict is Verdict.FOLLOW:
-                self._load(self._pack().whole(), [self.site], first=False)
+                self._load(joined(self._pack()), [self.site], first=False)
                 self._after_epoch = None
                 raise self._drop("the members have left this loop", ends_the_epoch=True)
             if verdict is Verdict.MISSED or (self._behind and not self._rejoins_its_iteration()):
@@ -169,7 +199,7 @@ class Elastic(Member):
 
     # The state.
 
-    def _pack(self) -> Packed:
+    def _pack(self) -> list[Packed]:
         return self._snapshot.pack() if self._snapshot else super()._pack()
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:

@@ -1,0 +1,133 @@
+"""Distributed checkpoints where ranks have no disk in common.
+
+DCP has each rank write files of its own, and any rank may need any of them to load. So every disk must get them all.
+"""
+
+from __future__ import annotations
+
+import os
+import re
+import secrets
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import torch
+import torch.distributed as dist
+
+from ..errors import BraidError
+
+T = TypeVar("T")
+File = tuple[int, str, int]  # the rank that has it, its name and its size
+
+_METADATA = ".metadata"  # which DCP writes last, so a checkpoint that has it is whole
+_HIDDEN = ".metadata.braid"
+_PIECE = 64 << 20
+
+
+class _Ranks:
+    """Those of a group, each with its own path to one checkpoint. One whose disk fails still makes every call, and all raise at the end."""
+
+    def __init__(self, folder: Path, group: Any) -> None:
+        self.folder, self._group, self.rank, self._failure = folder, group, dist.get_rank(group), ""
+
+    def gather(self, value: T) -> list[T]:
+        values = [value] * dist.get_world_size(self._group)
+        dist.all_gather_object(values, value, self._group)
+        return values
+
+    def on_disk(self, action: Callable[[], T]) -> T | None:
+        try:
+            return None if self._failure else action()
+        except OSError as error:
+            self._failure = f"rank {dist.get_rank()}: {error}"
+            return None
+
+    def check(self) -> None:
+        if failures := list(filter(None, self.gather(self._failure))):
+            raise BraidError(
+                f"the checkpoint {self.folder} could not be loaded, since its ranks have several disks and it cannot be copied "
+                f"to them all ({failures[0]}): mend that disk, or use a folder that all share"
+            )
+
+    def disks(self) -> list[int]:
+        """For each rank, the first that sees the same folder."""
+        firsts = torch.full([dist.get_world_size(self._group)], -1, device="cpu")
+        while -1 in (known := firsts.tolist()):
+            first, token = known.index(-1), torch.tensor([secrets.randbits(62)], device="cpu")
+            if self.rank == first:
+                self.on_disk(lambda: self.folder.mkdir(parents=True, exist_ok=True))
+                self.on_disk((self.folder / f".braid-{token.item()}").touch)
+            dist.broadcast(token, group=self._group, group_src=first)
+            marker = self.folder / f".braid-{token.item()}"
+            if self.rank == first or (known[self.rank] == -1 and os.path.exists(marker)):
+                firsts[self.rank] = first
+            dist.all_reduce(firsts, dist.ReduceOp.MAX, self._group)
+            if self.rank == first:
+                self.on_disk(marker.unlink)
+        return known
+
+    def files(self, own: Callable[[], Iterable[Path]]) -> list[File]:
+        """Those that each rank gives, with the metadata last."""
+        listed = self.on_disk(lambda: [(self.rank, path.name, path.stat().st_size) for path in own()]) or []
+        return sorted((file for each in self.gather(listed) for file in each), key=lambda file: file[1] == _METADATA)
+
+    def copy(self, files: list[File], takes: Callable[[int], bool]) -> None:
+        """This rank writes those whose holder it ``takes``. A disk gets the metadata only once it has all the rest."""
+        for holder, name, size in files:
+            if name == _METADATA:
+                self.check()
+            self._copy(holder, self.folder / name, size, takes(holder))
+        self.check()
+
+    def _copy(self, holder: int, path: Path, size: int, takes: bool) -> None:
+        draft = path.with_name(f".braid-{self.rank}")
+        with ExitStack() as stack:
+            is_used = takes or holder == self.rank
+            file: Any = is_used and self.on_disk(lambda: stack.enter_context(open(draft, "wb") if takes else open(path, "rb")))
+            for start in range(0, size, _PIECE):
+                piece = torch.zeros(min(_PIECE, size - start), dtype=torch.uint8, device="cpu")
+                data = piece.numpy().data
+                if holder == self.rank and self.on_disk(lambda: file.readinto(data)) not in (None, len(data)):
+                    self._failure = f"rank {dist.get_rank()}: {path} has shrunk"
+                dist.broadcast(piece, group=self._group, group_src=holder)
+                if takes:
+                    self.on_disk(lambda: file.write(data))
+            if takes:
+                self.on_disk(lambda: (file.flush(), os.fsync(file), draft.replace(path)))
+                with suppress(OSError):
+                    stack.close()
+                    draft.unlink()
+
+
+def complete_save(folder: Path, group: Any) -> None:
+    """The group's ranks have just saved a checkpoint. Give each of their disks the files that were written to the others."""
+    ranks = _Ranks(folder, group)
+    disks = ranks.disks()
+    if any(disks):
+        if disks[ranks.rank] == ranks.rank:  # no disk has the checkpoint whole yet, and what it had of that name is gone
+            ranks.on_disk(lambda: (folder / _METADATA).replace(folder / _HIDDEN) if ranks.rank == 0 else (folder / _METADATA).unlink(True))
+        files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[folder / _HIDDEN] * (ranks.rank == 0)])
+        ranks.copy(files, lambda holder: disks[ranks.rank] == ranks.rank != disks[holder])
+        if disks[ranks.rank] == ranks.rank:
+            ranks.on_disk(lambda: (folder / _HIDDEN).replace(folder / _METADATA))
+        ranks.check()
+
+
+def fetch_checkpoint(folder: str | os.PathLike[str]) -> Path | None:
+    """Copy the newest distributed checkpoint that any rank has to the disks that lack it, and return its path, if there is one.
+
+    Every rank must call it. The checkpoint is ``folder``, or else the one in it with the greatest number in its name, such as step-500.
+    """
+    ranks = _Ranks(root := Path(folder), None)
+    found = ranks.on_disk(lambda: [str(path.parent.relative_to(root)) for depth in ("", "*/") for path in root.glob(depth + _METADATA)])
+    names = ranks.gather(found or [])
+    newest = max({name for each in names for name in each}, key=lambda name: (name == ".", [*map(int, re.findall(r"\d+", name))], name), default=None)
+    if newest is None or all(newest in each for each in names):
+        ranks.check()
+        return None if newest is None else root / newest
+    ranks.folder, source = root / newest, [newest in each for each in names].index(True)
+    lacks = ranks.disks()[ranks.rank] == ranks.rank and newest not in names[ranks.rank]
+    ranks.copy(ranks.files(lambda: filter(Path.is_file, ranks.folder.iterdir()) if ranks.rank == source else []), lambda holder: lacks)
+    return ranks.folder

@@ -3,7 +3,6 @@
 | Bug | Why it has none |
 | --- | --- |
 | [About one in 10,000 new seeds of the simulator fails](bugs/seeds-that-fail.md) | A seed's verdict changes with any change of timing |
-| [A resume with other shards may move DiLoCo's frozen layer](bugs/another-mesh-moves-a-frozen-layer.md) | It needs a checkpoint from just after a freeze that kept an empty shard's record. No test was written |
 | [Jobs stall on cores that are far overloaded](host-capacity.md), and [a step once took 9 s on idle ones](hard-cases.md#not-explained) | Neither was traced |
 | [A site's only relay that carries under 460 kB/s is not measured](full-relays.md) | No test was written |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |

@@ -8,6 +8,9 @@
 
 **Fix.** The checkpoint has a digest of every rank's placements, place in the mesh, shapes and types. Digests of shards are compared only if that matches.
 
-**Cost.** One more number in the exchange. With other shards a resume still goes by one rank's letters, so if that rank's shard was empty, the layer may take one outer step more.
+**Cost.** One more number in the exchange.
 
-**Test.** `test_so_it_does_on_another_mesh_of_as_many_ranks` in `test_diloco_frozen.py`.
+**The rest.** With other shards a resume still went by one rank's letters, so if that rank's shard was empty, the layer took one outer step more.
+The checkpoint now has a sum of a hash of each element, which is the same however the layer is cut. An older checkpoint that cannot tell is refused with other shards.
+
+**Test.** `test_so_it_does_on_another_mesh_of_as_many_ranks` and `test_so_it_does_with_other_shards_though_one_was_empty` in `test_diloco_frozen.py`.

@@ -12,6 +12,6 @@ It trains on without the change, and its gradients count. All sites end with the
 | A function, such as an activation | It is no plain value |
 | Any attribute, under DiLoCo | Only `Elastic` compares attributes |
 
-**Open.** bfd7c2bb compared no attributes at all. A script is safe if it works the value out from the iteration, or under `Elastic` keeps it in the state.
+**Fix.** Each value is compared by its module and its name, whatever its kind, and under DiLoCo too: see [unequal sites, and the last wrong answers](../client-gaps.md#attributes).
 
-**Test.** `test_a_site_that_lacks_a_change_stops` in `test_unseen_attributes.py`, which is expected to fail.
+**Test.** `test_unseen_attributes.py`.

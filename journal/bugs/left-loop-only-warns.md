@@ -1,7 +1,6 @@
 # A DiLoCo loop that is left without `finish()` only warns
 
-**Open in part.** [Saving or copying the model now raises](../run-once.md#diloco) once the loop is known to have been left. So does running it or listing its parameters, once the iterator has been freed.
-A script that keeps the iterator may be between two loops, so it has just the warning if it evaluates the model, or took its items with `next()`. The rest of this file is of the design before that.
+**Fixed.** [A loop whose end Braid cannot see is refused](../client-gaps.md#a-loop-that-is-left), and once one has been left, to use the model raises. The rest of this file is of the design before that.
 
 **Found by** an independent attempt to break [the fix of early exits](loop-that-is-closed-late.md), which made such a launch fail.
 
@@ -27,4 +26,4 @@ An exit handler is not told the status, so it wraps `sys.exit`. That misses `sys
 The last would overwrite a model that was saved, and 0.2.0's manual allows that script. The attempt also deletes every other key of that store, and skips the C library's earlier exit handlers. So it was left out.
 No simpler form was found: one that cannot see the status must either replace a real one or miss those scripts, and one that fails without the mark gets the script run again.
 
-**Test.** `test_without_it_no_site_saves_its_own_model_unawares` in `test_diloco_breaks.py`. `test_nor_does_one_run_it_or_read_its_parameters` is expected to fail for a `zip` that is kept.
+**Test.** `test_without_it_no_site_saves_its_own_model_unawares` in `test_diloco_breaks.py`. `test_a_loop_whose_end_cannot_be_seen_is_refused_before_it_begins`.

@@ -21,7 +21,8 @@ MESH, OWN_SITE = dist.init_device_mesh("cpu", (3, 2)), braid.torch.site_group()
 
 def state_of(step):
     """As torchtitan's, it has keys of each rank's own."""
-    weights = {f"w{i}": distribute_tensor(torch.arange(400.0) * step + i, MESH, [Replicate(), Shard(0)], src_data_rank=None) for i in range(4)}
+    whole = {f"w{i}": torch.arange(400.0) * step + i for i in range(4)}
+    weights = {key: distribute_tensor(each, MESH, [Replicate(), Shard(0)], src_data_rank=None) for key, each in whole.items()}
     return {**weights, "step": step, f"loader {RANK}": RANK * step}
 
 
@@ -30,7 +31,8 @@ def check(folder, step, group=None):
     if group is not None:  # whose checkpoint may be another site's
         del state[f"loader {RANK}"]
     dcp.load(state, checkpoint_id=folder, process_group=group)
-    assert all(torch.equal(each.to_local(), saved[key].to_local()) if key[0] == "w" else each == saved[key] for key, each in state.items())
+    for key, each in state.items():
+        assert torch.equal(each.to_local(), saved[key].to_local()) if key[0] == "w" else each == saved[key]
     assert not list(folder.glob(".*braid*"))
 
 

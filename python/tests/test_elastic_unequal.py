@@ -28,10 +28,11 @@ def launch(sites, script, layout, *names, pause=0, **arguments):
         time.sleep(pause)
 
 
-def training(rank, wrap, leaver=None, min_sites=3):
-    trainer = Trainer(wrap(network(SITES.index(rank.site)))).join(min_sites)
+def training(rank, wrap, leaver=None):
+    trainer = Trainer(wrap(network(SITES.index(rank.site)))).join(3)
     rank.note(f"{rank.site} {dist.get_rank()}", trainer.elastic.rank)
-    return trainer.train(COUNT, lambda attempt: rank.site == leaver and attempt.iteration == 3 and rank.stop_once(f"there {dist.get_rank()}"))
+    there = f"there {dist.get_rank()}"
+    return trainer.train(COUNT, lambda attempt: (rank.site, attempt.iteration) == (leaver, 3) and rank.stop_once(there))
 
 
 def alone(sites, *layouts):
@@ -55,7 +56,13 @@ def kill(sites, layout, site):
 
 @pytest.mark.parametrize(
     "layout, wrap, leaver, pause",
-    [(FEWER_RANKS, ddp, "north", 0), (FEWER_HOSTS, ddp, "north", 2), (FEWER_HOSTS, ddp, "west", 0), (FEWER_REPLICAS, in_pairs, "west", 0), (FEWER_REPLICAS, in_pairs, "east", 2)],
+    [
+        (FEWER_RANKS, ddp, "north", 0),
+        (FEWER_HOSTS, ddp, "north", 2),
+        (FEWER_HOSTS, ddp, "west", 0),
+        (FEWER_REPLICAS, in_pairs, "west", 0),
+        (FEWER_REPLICAS, in_pairs, "east", 2),
+    ],
 )
 def test_every_rank_counts_once_and_any_site_may_return(sites, layout, wrap, leaver, pause):
     launch(sites, training, layout, pause=pause, wrap=wrap, leaver=leaver)

@@ -1,4 +1,4 @@
-"""A site that returns without a change to its modules must stop, and one that makes it again trains as the members do. See sites.py."""
+"""A site that returns without a change to its modules must stop, and one that makes it again goes on. See sites.py."""
 
 # ruff: noqa: F811 (the fixture is imported)
 

@@ -9,7 +9,7 @@ import os
 import re
 import secrets
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -27,7 +27,7 @@ _PIECE = 64 << 20
 
 
 class _Ranks:
-    """Those of a group, each with its own path to one checkpoint. One whose disk fails still makes every call, and all raise at the end."""
+    """Those of a group, each with its own path to one checkpoint. One whose disk fails still makes every call, until check()."""
 
     def __init__(self, folder: Path, group: Any) -> None:
         self.folder, self._group, self.rank, self._failure = folder, group, dist.get_rank(group), ""
@@ -37,9 +37,9 @@ class _Ranks:
         dist.all_gather_object(values, value, self._group)
         return values
 
-    def on_disk(self, action: Callable[[], T]) -> T | None:
+    def on_disk(self, action: Callable[..., T], *arguments: Any) -> T | None:
         try:
-            return None if self._failure else action()
+            return None if self._failure else action(*arguments)
         except OSError as error:
             self._failure = f"rank {dist.get_rank()}: {error}"
             return None
@@ -82,52 +82,70 @@ class _Ranks:
         self.check()
 
     def _copy(self, holder: int, path: Path, size: int, takes: bool) -> None:
-        draft = path.with_name(f".braid-{self.rank}")
-        with ExitStack() as stack:
-            is_used = takes or holder == self.rank
-            file: Any = is_used and self.on_disk(lambda: stack.enter_context(open(draft, "wb") if takes else open(path, "rb")))
-            for start in range(0, size, _PIECE):
-                piece = torch.zeros(min(_PIECE, size - start), dtype=torch.uint8, device="cpu")
-                data = piece.numpy().data
-                if holder == self.rank and self.on_disk(lambda: file.readinto(data)) not in (None, len(data)):
-                    self._failure = f"rank {dist.get_rank()}: {path} has shrunk"
-                dist.broadcast(piece, group=self._group, group_src=holder)
-                if takes:
-                    self.on_disk(lambda: file.write(data))
+        draft, gives = path.with_name(f".braid-{self.rank}"), holder == self.rank
+        if takes:
+            self.on_disk(draft.write_bytes, b"")
+        for start in range(0, size, _PIECE):
+            piece = torch.zeros(min(_PIECE, size - start), dtype=torch.uint8, device="cpu")
+            if gives:
+                self.on_disk(_read, path, start, piece)
+            dist.broadcast(piece, group=self._group, group_src=holder)
             if takes:
-                self.on_disk(lambda: (file.flush(), os.fsync(file), draft.replace(path)))
-                with suppress(OSError):
-                    stack.close()
-                    draft.unlink()
+                self.on_disk(_append, draft, piece)
+        if takes:
+            self.on_disk(draft.replace, path)
+            with suppress(OSError):
+                draft.unlink()
+
+
+def _read(path: Path, start: int, piece: torch.Tensor) -> None:
+    with open(path, "rb") as file:
+        file.seek(start)
+        if file.readinto(piece.numpy().data) != len(piece):
+            raise OSError(f"{path} has shrunk")
+
+
+def _append(path: Path, piece: torch.Tensor) -> None:
+    with open(path, "ab") as file:
+        file.write(piece.numpy().data)
+        file.flush()
+        os.fsync(file)
 
 
 def complete_save(folder: Path, group: Any) -> None:
     """The group's ranks have just saved a checkpoint. Give each of their disks the files that were written to the others."""
     ranks = _Ranks(folder, group)
     disks = ranks.disks()
-    if any(disks):
-        if disks[ranks.rank] == ranks.rank:  # no disk has the checkpoint whole yet, and what it had of that name is gone
-            ranks.on_disk(lambda: (folder / _METADATA).replace(folder / _HIDDEN) if ranks.rank == 0 else (folder / _METADATA).unlink(True))
-        files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[folder / _HIDDEN] * (ranks.rank == 0)])
-        ranks.copy(files, lambda holder: disks[ranks.rank] == ranks.rank != disks[holder])
-        if disks[ranks.rank] == ranks.rank:
-            ranks.on_disk(lambda: (folder / _HIDDEN).replace(folder / _METADATA))
-        ranks.check()
+    if not any(disks):
+        return
+    # No disk has the checkpoint whole yet, and none may seem to. That of an earlier one of this name is void too.
+    writes, metadata, hidden = disks[ranks.rank] == ranks.rank, folder / _METADATA, folder / _HIDDEN
+    if ranks.rank == 0:
+        ranks.on_disk(metadata.replace, hidden)
+    elif writes:
+        ranks.on_disk(lambda: metadata.unlink(missing_ok=True))
+    files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[hidden] * (ranks.rank == 0)])
+    ranks.copy(files, lambda holder: writes and disks[holder] != ranks.rank)
+    if writes:
+        ranks.on_disk(hidden.replace, metadata)
+    ranks.check()
 
 
 def fetch_checkpoint(folder: str | os.PathLike[str]) -> Path | None:
     """Copy the newest distributed checkpoint that any rank has to the disks that lack it, and return its path, if there is one.
 
-    Every rank must call it. The checkpoint is ``folder``, or else the one in it with the greatest number in its name, such as step-500.
+    Every rank must call it. The checkpoint is ``folder``, or else the one in it with the greatest number, such as step-500.
     """
     ranks = _Ranks(root := Path(folder), None)
-    found = ranks.on_disk(lambda: [str(path.parent.relative_to(root)) for depth in ("", "*/") for path in root.glob(depth + _METADATA)])
-    names = ranks.gather(found or [])
-    newest = max({name for each in names for name in each}, key=lambda name: (name == ".", [*map(int, re.findall(r"\d+", name))], name), default=None)
-    if newest is None or all(newest in each for each in names):
-        ranks.check()
-        return None if newest is None else root / newest
-    ranks.folder, source = root / newest, [newest in each for each in names].index(True)
-    lacks = ranks.disks()[ranks.rank] == ranks.rank and newest not in names[ranks.rank]
-    ranks.copy(ranks.files(lambda: filter(Path.is_file, ranks.folder.iterdir()) if ranks.rank == source else []), lambda holder: lacks)
+    found = ranks.on_disk(lambda: [*root.glob(_METADATA), *root.glob(f"*/{_METADATA}")]) or []
+    names = ranks.gather({str(path.parent.relative_to(root)) for path in found})
+    ranks.check()
+    if not any(names):
+        return None
+    newest = max(set().union(*names), key=lambda name: (name == ".", list(map(int, re.findall(r"\d+", name))), name))
+    ranks.folder, has_it = root / newest, [newest in each for each in names]
+    if not all(has_it):
+        writes, is_source = ranks.disks()[ranks.rank] == ranks.rank, has_it.index(True) == ranks.rank
+        files = ranks.files(lambda: filter(Path.is_file, ranks.folder.iterdir()) if is_source else [])
+        ranks.copy(files, lambda holder: writes and not has_it[ranks.rank])
     return ranks.folder

@@ -131,6 +131,10 @@ class Channel:
         carriers = tuple(rank // teams for rank in self.carriers[self.group.rank() % teams :: teams])
         return replace(self, shards=self.shards // teams, teams=teams, carriers=carriers)
 
+    def by_ranks(self) -> Channel:
+        """One in which each rank has one shard, and whose results keep their memory."""
+        return replace(self, shards=self.size, carriers=(), landing=Landing())
+
     def cut(self, elements: int) -> list[int]:
         """The length of each shard of so many elements. Only the last are shorter, so padding at the end makes all alike."""
         longest = -(-elements // self.shards)

@@ -172,7 +172,8 @@ class Undeclared:
             return ""
         # It may lack an attribute altogether.
         known = {f"{module}.{name}" for module in {name.partition(".")[0] for name in self._values} for name in self._names}
-        suspects = (name for name in known | self._values.keys() if self._are_all(lacking | unsure, name) and not self._are_all(~lacking, name))
+        suspect, sound = lacking | unsure, ~lacking
+        suspects = (name for name in known | set(self._values) if self._are_all(suspect, name) and not self._are_all(sound, name))
         names = sorted({name.partition(".")[2] for name in suspects}) or ["an attribute that it lacks"]
         listed, buffers = ", ".join(map(repr, names)), {name.rpartition(".")[2] for name, _ in self._unsaved.digests()}
         cure = "set it in every iteration, from the iteration's number"
@@ -182,5 +183,6 @@ class Undeclared:
             cure += f", or unless it is a function give Elastic attributes=braid.torch.Attributes(model, {listed})"
         return (
             f"it has jumped to another iteration, and {listed} in its modules is not what the members have there, since it is in "
-            f"no state_dict(): {cure}, or call {'elastic' if can_declare else 'diloco'}.ignore({listed}) if each site may have its own"
+            f"no state_dict(): {cure}, or call {'elastic' if can_declare else 'diloco'}.ignore({listed}) "
+            "if each site may have its own"
         )

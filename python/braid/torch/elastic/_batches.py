@@ -40,12 +40,13 @@ class GlobalBatches:
         return [place if self._seed is None else int(self._order(turn)[place]) for turn, place in places]
 
     def state_dict(self) -> dict[str, Any]:
-        return {"samples": self._samples, "size": self._size, "seed": str(self._seed), "number": self.number, "ranks": " ".join(map(str, self._ranks))}
+        settings = {"samples": self._samples, "size": self._size, "seed": str(self._seed)}
+        return {**settings, "number": self.number, "ranks": " ".join(map(str, self._ranks))}  # DCP would load no longer list
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         own = self.state_dict()
         if unlike := [key for key in ("samples", "size", "seed") if state[key] != own[key]]:
-            raise ValueError(f"the run's GlobalBatches has {unlike[0]}={state[unlike[0]]}, and this one was given {own[unlike[0]]}")
+            raise ValueError(f"the run's GlobalBatches has {unlike[0]}={state[unlike[0]]}, and this one {own[unlike[0]]}")
         self.number, self._ranks = state["number"], list(map(int, state["ranks"].split()))
 
     def deal(self, site: int, rank: int, ranks: int, most_ranks: int) -> None:

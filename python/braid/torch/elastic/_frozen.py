@@ -12,6 +12,7 @@ from .._data._staging import local
 from .._models._guard import digest
 
 Tensor = torch.Tensor
+Ask = Callable[[bool], bool]  # whether it holds at any rank of the site
 Gather = Callable[[list[int]], list[list[int]]]  # gives the numbers of each rank of the site
 
 # What a sync does with a weight: the most that it needs at any rank of any member.
@@ -57,7 +58,7 @@ class Freezes:
             self._as_synced[name] = _checksum(self._own[name])
 
     @torch.no_grad()
-    def compare_ranks(self, at_any_rank: Callable[[bool], bool], from_each_rank: Gather) -> None:
+    def compare_ranks(self, at_any_rank: Ask, from_each_rank: Gather) -> None:
         """Before each round, at every rank of the site. One shard, which may be empty, cannot show if a weight has changed."""
         loaded, self._of_site = self._of_site if self._is_unchecked else [], []
         names, self._is_unchecked = sorted(self._own), False
@@ -74,17 +75,18 @@ class Freezes:
             unchanged = [name for name, was, column in zip(names, loaded[1:], zip(*rows)) if was == 1 + sum(column) % _MODULUS]
             self._as_synced = {name: now[name] for name in unchanged}
 
-    def _compare_as_before(self, loaded: list[int], now: dict[str, int], at_any_rank: Callable[[bool], bool], from_each_rank: Gather) -> None:
+    def _compare_as_before(self, loaded: list[int], now: dict[str, int], at_any_rank: Ask, from_each_rank: Gather) -> None:
         """Older checkpoints have digests of the shards, after one of their layout. With others, one rank's letters must do."""
         names, own = sorted(self._own), self._own
-        rows = from_each_rank([digest([_layout(own[name]) for name in names]) or 1, *(digest(own[name]) * (name in now) for name in names)])
+        own_layout = digest([_layout(own[name]) for name in names]) or 1
+        rows = from_each_rank([own_layout, *(digest(own[name]) if name in now else 0 for name in names)])
         layout, *found = map(digest, zip(*rows))
         if layout == loaded[0]:
             self._as_synced = {name: now[name] for name, was, number in zip(names, loaded[1:], found) if was == number}
         elif unsure := [name for name in now if at_any_rank(name in (self.loaded or ()) and self.need_of(name) == STEP)]:
             raise BraidError(
-                f"this checkpoint is of an older release and other shards, and does not say whether the frozen {unsure[0]} is due "
-                "another outer step: resume with the mesh that saved it, and change that at a later checkpoint"
+                f"this checkpoint is of an older release and other shards, and does not say whether the frozen {unsure[0]} "
+                "is due another outer step: resume with the mesh that saved it, and change that at a later checkpoint"
             )
 
     @torch.no_grad()

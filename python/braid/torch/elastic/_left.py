@@ -33,8 +33,8 @@ def _is_plain_for(frame: FrameType | None) -> bool:
     """Whether a `for` statement is asking for its iterator there. One in a generator may be left suspended."""
     if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return False
-    ahead = (each.opname for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti and each.opname != "EXTENDED_ARG")
-    return (next(ahead, ""), next(ahead, "")) == ("GET_ITER", "FOR_ITER")
+    ahead = [each.opname for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti]
+    return [name for name in ahead if name != "EXTENDED_ARG"][:2] == ["GET_ITER", "FOR_ITER"]
 
 
 class _Parameters:

@@ -130,7 +130,7 @@ class Rounds(Member):
         return any(self._site.exchange(holds))
 
     def from_each_rank(self, numbers: list[int]) -> list[list[int]]:
-        site, own = self._site, torch.tensor(numbers, dtype=torch.int64, device="cpu")
+        site, own = self._site.by_ranks(), torch.tensor(numbers, dtype=torch.int64, device="cpu")
         return site.all_gather([own], [len(own)] * site.size).view(site.size, -1).tolist()
 
     def ranks_agree_on(self, number: int) -> bool:

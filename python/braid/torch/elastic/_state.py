@@ -7,7 +7,6 @@ import hashlib
 import io
 import itertools
 import pickle
-from dataclasses import replace
 from typing import Any, Callable, Iterator, Mapping, Protocol
 
 import numpy as np
@@ -17,7 +16,7 @@ import torch.distributed as dist
 from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError
 from .._compat.buffers import slots
-from .._data._site import Channel, Landing
+from .._data._site import Channel
 from .._data._staging import host_copy_of
 from .._models._guard import digest
 from ._packed import Packed, head_of, is_flat, unpack
@@ -191,7 +190,7 @@ class State:
 
 
 def _from_each_rank(channel: Channel, part: Bytes) -> list[Bytes]:
-    channel = replace(channel, landing=Landing())  # or it would keep the memory
+    channel = channel.by_ranks()
     lengths = channel.all_gather([torch.tensor([part.size], device="cpu")], [1] * channel.size).tolist()
     return [each.numpy() for each in channel.all_gather([torch.from_numpy(part)], lengths).split(lengths)]
 

@@ -34,6 +34,7 @@ _BOOKKEEPING = re.compile(
 _SHORT = {bool, float, type(None)}
 _SCALARS = numbers.Number, enum.Enum, np.generic, os.PathLike, torch.dtype, range, slice
 _CONTAINERS = list, tuple, dict, set, frozenset
+_NO_SETTINGS = torch.nn.Module, Tensor, np.ndarray, type, functools.partial, *_SCALARS, *_CONTAINERS
 
 
 def is_dense(tensor: Tensor) -> bool:
@@ -42,10 +43,8 @@ def is_dense(tensor: Tensor) -> bool:
     return is_ordinary and is_plain(tensor) and tensor.nbytes <= tensor.untyped_storage().nbytes()
 
 
-@functools.cache
 def _is_settings(kind: type) -> bool:
-    is_other = issubclass(kind, (torch.nn.Module, Tensor, np.ndarray, type, functools.partial, *_SCALARS, *_CONTAINERS))
-    return bool(kind.__dictoffset__) and not (is_other or kind.__module__.startswith(_MACHINERY))
+    return bool(kind.__dictoffset__) and not (issubclass(kind, _NO_SETTINGS) or kind.__module__.startswith(_MACHINERY))
 
 
 @functools.cache
@@ -58,6 +57,15 @@ def _of_code(code: types.CodeType) -> int:
     """Without its lines, which any edit of a script may move."""
     constants = [_of_code(each) if isinstance(each, types.CodeType) else Reader().plain(each) for each in code.co_consts]
     return digest((code.co_code, code.co_names, constants))
+
+
+def _captured(function: Any) -> list[object]:
+    """Without its containers and objects, which are the script's own variables, such as logs."""
+    values = []
+    for cell in function.__closure__ or ():
+        with suppress(ValueError):  # it is empty
+            values.append(cell.cell_contents)
+    return [each for each in values if not (issubclass(type(each), _CONTAINERS) or _is_settings(type(each)))]
 
 
 class _Large:
@@ -127,8 +135,9 @@ class Reader:
         if issubclass(kind, Tensor):
             if not is_dense(value) or value.requires_grad:  # that is trained, or a pass has made it of what is
                 return "Tensor"
-            is_small = value.is_cpu and value.numel() <= _MOST_ITEMS
-            return value.tolist() if is_small else self._remembered(value, 0 if value.is_inference() else version_of(value), depth)
+            if value.is_cpu and value.numel() <= _MOST_ITEMS:
+                return value.tolist()
+            return self._remembered(value, 0 if value.is_inference() else version_of(value), depth)
         if kind is np.ndarray and not value.dtype.hasobject:
             return value.tolist() if value.size <= _MOST_ITEMS else self._remembered(value, value.size, depth)
         if issubclass(kind, (type, types.BuiltinFunctionType)):
@@ -138,7 +147,7 @@ class Reader:
         if issubclass(kind, _CONTAINERS):
             return self.items(value, depth) if len(value) <= _MOST_ITEMS else self._remembered(value, len(value), depth)
         if kind is types.FunctionType:
-            return _of_code(value.__code__), self.plain([value.__defaults__, value.__kwdefaults__], depth), self._captured(value, depth)
+            return _of_code(value.__code__), self.plain([value.__defaults__, value.__kwdefaults__, *_captured(value)], depth)
         if kind is types.MethodType:
             return self.plain(value.__func__, depth)
         if issubclass(kind, functools.partial):
@@ -150,14 +159,6 @@ class Reader:
             return sorted(([self.plain(each, depth + 1) for each in item] for item in list(container.items())), key=repr)
         items = [self.plain(item, depth + 1) for item in list(container)]
         return items if isinstance(container, (list, tuple)) else sorted(items, key=repr)
-
-    def _captured(self, function: Any, depth: int) -> list[object]:
-        """Its containers and objects are the script's own variables, such as logs."""
-        values = []
-        for cell in function.__closure__ or ():
-            with suppress(ValueError):  # it is empty
-                values.append(cell.cell_contents)
-        return [self.plain(each, depth + 1) for each in values if not (issubclass(type(each), _CONTAINERS) or _is_settings(type(each)))]
 
     def _remembered(self, value: Any, stamp: int, depth: int) -> _Large:
         known = self._large.get(id(value)) or self._earlier.get(id(value))

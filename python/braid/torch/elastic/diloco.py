@@ -280,7 +280,8 @@ class DiLoCo:
                 yield from self._train_to(send_at)
             compared = common.iteration if exchange or send_at > common.iteration else self._end_of(number - 2)
             if exchange is None:
-                if progress.has_stopped and progress.next == progress.since + 1 and (self._used.needs_proof() or rounds.is_on_trial):
+                is_unproven = self._used.needs_proof() or rounds.is_on_trial
+                if progress.has_stopped and progress.next == progress.since + 1 and is_unproven:
                     self._take_common_model()  # it has left its first iteration, perhaps before it had made itself level
                 sent = range(fragments) if number == last else [number % fragments]
                 work = {fragment: self._work_on(fragment, number, send_at) for fragment in sent}

@@ -81,14 +81,15 @@ class Elastic(Member):
         return OneLoop(self._loop(inspect.currentframe(), end, epoch), lambda attempt: attempt.iteration)
 
     def batches(self, batches: GlobalBatches, count: int) -> Iterator[Attempt]:
-        """In place of attempts(), once: yield attempts until ``count`` batches have counted. In each, ``batches`` has this rank's share.
+        """In place of attempts(), once: yield attempts until ``count`` batches have counted.
 
-        An attempt has not ``committed``, and leaves no gradients, if its sum lacks a share. Its batch is then dealt again.
+        In each, ``batches`` has this rank's share. If the sum lacks a share, the attempt has not ``committed``, it leaves
+        no gradients, and the batch is dealt again.
         """
         if not self._unused or not any(part is batches for part in self._parts):
             raise ValueError("give Elastic the GlobalBatches as a part of the state, and make batches() its only loop")
         if self._has_weights or not self._replica.only_shards:
-            raise ValueError("batches() gives every rank samples of its own, which count alike: it takes no weights or tensor parallelism")
+            raise ValueError("batches() gives all ranks like shares of their own: it takes no weights or tensor parallelism")
         self._batches, self._batch_count = batches, count
         return OneLoop(self._loop(inspect.currentframe(), math.inf, 0), lambda attempt: attempt)
 

@@ -257,7 +257,8 @@ class Member:
                 return
         if self._after_epoch:
             end = int(min(epochs.passed_end(), self._iteration if self._loaded else self._sites_checkpoint))
-            self._passed = PassedEpoch(self.site, end, self._iteration, lambda: self._iteration == iterations and self._is_unchanged())
+            is_at_its_end = self._iteration == self._end_now(iterations)
+            self._passed = PassedEpoch(self.site, end, self._iteration, lambda: is_at_its_end and self._is_unchanged())
             self._embargo = Embargo(self._parts, self._passed.save)
         self._finished = self._closed_at == self._iteration != self._cut_short_at and not self._after_epoch
 
@@ -634,7 +635,7 @@ class Member:
                 self._broadcast(step, [np.zeros(1)] * len(job._groups), source)
                 source = self._choose_source(step)
                 if source == self.site:
-                    progress = self._progress(passes_over=iterations <= self._closed_at)
+                    progress = self._progress(passes_over=self._end_now(iterations) <= self._closed_at)
                     parts = [joined([each]) for each in self._state.pack(progress, with_digests=True)]
                 sizes = self._broadcast(step, [np.array([part.size]) for part in parts] or [np.array([0])] * len(job._groups), source)
                 handles = self._broadcast(step, parts or [np.empty(size.wait()[0], np.uint8) for size in sizes], source)

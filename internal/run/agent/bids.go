@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -23,9 +22,6 @@ const (
 	soonestPoll = 100 * time.Millisecond
 	latestPoll  = time.Second
 )
-
-// errDeal is a refusal by this host itself, which no other try would mend.
-var errDeal = fmt.Errorf("%w", braid.ErrSettings)
 
 // A bid is what a host says of a job's deal. It is empty if the host has no such job.
 type bid struct {
@@ -161,7 +157,7 @@ func (j *job) joinDealt(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		isRefused, began := errors.Is(err, braid.ErrSettings) && !errors.Is(err, errDeal), time.Now()
+		isRefused, began := errors.Is(err, braid.ErrSettings), time.Now()
 		if isRefused {
 			sleep(ctx, soonestPoll+rand.N(latestPoll/2)) // unevenly, or two hosts might pass a refusal back and forth
 			asking, stop := context.WithCancel(ctx)

@@ -66,9 +66,9 @@ func (d deal) carriers(ownRanks []int, teams int) ([]int, error) {
 	}
 	switch {
 	case len(ownRanks) > len(d):
-		return nil, fmt.Errorf("%w: this site has %d ranks, and none may have more than the %d of the job's largest founder", errDeal, len(ownRanks), len(d))
+		return nil, fmt.Errorf("%w: this site has %d ranks, and none may have more than the %d of the job's largest founder", braid.ErrSettings, len(ownRanks), len(d))
 	case len(carriers) < len(d) || len(busy) < len(ownRanks) || len(d)%teams != 0:
-		return nil, fmt.Errorf("%w: this site's ranks cannot carry the job's shards: give its hosts as many ranks each as the largest site's, in the same order", errDeal)
+		return nil, fmt.Errorf("%w: this site's ranks cannot carry the job's shards: give its hosts as many ranks each as the largest site's, in the same order", braid.ErrSettings)
 	}
 	return carriers, nil
 }

@@ -90,6 +90,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [agent.md](agent.md): one agent for a host, and shared memory
 - [pytorch.md](pytorch.md): the first design
 - [run-once.md](run-once.md): why a script runs once, and only sums are repeated
+- [client-gaps.md](client-gaps.md): unequal sites, global batches, checkpoints across disks, and the last wrong answers of the client
 - [undo.md](undo.md): one log undoes whatever an aborted step wrote
 - [backend.md](backend.md): every call of PyTorch's, made from a few operations
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs

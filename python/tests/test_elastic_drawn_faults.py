@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 import torch
@@ -17,6 +17,7 @@ import torch.distributed as dist
 from conftest import PATIENT, SITES
 from faults import abort_at_call
 from sites import ddp, fsdp, sites  # noqa: F401
+from test_elastic_unequal import FEWER_HOSTS, FEWER_REPLICAS, in_pairs
 
 import braid.torch
 
@@ -37,6 +38,10 @@ class Plan:
     has_blocks: bool
     effects: list
     faults: list  # each a kind and a site
+    layout: dict | None = None  # in place of hosts, for unequal sites
+
+    def hosts_of(self, site):
+        return self.layout[site] if self.layout else self.hosts
 
 
 def draw(seed):
@@ -152,13 +157,14 @@ def train(rank, plan):
 
 
 def one_process(plan, members):
-    size = len(plan.hosts)
-    scripts = [Script(plan.effects) for _ in range(len(SITES) * size)]
+    size = 4 if plan.layout else len(plan.hosts)  # the largest site's shards
+    ranks = [size * number + rank for number, site in enumerate(SITES) for rank in range(len(plan.hosts_of(site)))]
+    scripts = [Script(plan.effects) for _ in ranks]
     for iteration, names in enumerate(members):
-        for rank, script in enumerate(scripts):
+        for rank, script in zip(ranks, scripts):
             script.before(iteration)
             script.backward(iteration, rank)
-        counted = [script.net for rank, script in enumerate(scripts) if SITES[rank // size] in names]
+        counted = [script.net for rank, script in zip(ranks, scripts) if SITES[rank // size] in names]
         means = [sum(each.grad for each in peers) / len(peers) for peers in zip(*(net.parameters() for net in counted))]
         for script in scripts:
             for parameter, mean in zip(script.net.parameters(), means):
@@ -172,14 +178,24 @@ def one_process(plan, members):
 
 
 def test_a_run_with_drawn_faults_matches_one_process(sites, seed):
+    check(sites, draw(seed))
+
+
+def test_so_does_one_on_unequal_sites(sites, seed):
     plan = draw(seed)
+    layout, wrap = (FEWER_HOSTS, ddp) if plan.wrap is ddp else (FEWER_REPLICAS, in_pairs)
+    check(sites, replace(plan, wrap=wrap, layout=dict(zip(random.Random(seed).sample(SITES, len(SITES)), layout.values()))))
+
+
+def check(sites, plan):
     print(plan)
-    sites.launch(train, hosts=plan.hosts, plan=plan)
+    for site in SITES:
+        sites.launch(train, site, hosts=plan.hosts_of(site), plan=plan)
     for number, (kind, site) in enumerate(plan.faults):
         sites.wait(f"due {number}")
         if kind == "kill":
             sites.kill(site)
-            sites.launch(train, site, hosts=plan.hosts, plan=plan)
+            sites.launch(train, site, hosts=plan.hosts_of(site), plan=plan)
         elif kind == "cut":
             sites.lab.fault("isolate", f"site/{site}")
         sites.note(f"made {number}", kind)

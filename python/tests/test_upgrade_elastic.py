@@ -6,6 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from conftest import PATIENT, SITES, each, eventually, together
 from sites import Trainer, sites  # noqa: F401 (a fixture)
 from test_upgrade import has_stopped_listening, restart, stopped
@@ -88,8 +89,10 @@ def train_until_told(rank):
         time.sleep(0.02)
 
 
-def test_a_pytorch_run_outlasts_the_restart_of_its_agents(lab, sites):  # noqa: F811
-    sites.launch(train_until_told, hosts=(0, 1))
+@pytest.mark.parametrize("largest", [(0, 1), (0, 0, 1, 1)])
+def test_a_pytorch_run_outlasts_the_restart_of_its_agents(lab, sites, largest):  # noqa: F811
+    sites.launch(train_until_told, "east", "west", hosts=(0, 1))
+    sites.launch(train_until_told, "north", hosts=largest)
     for hosts in ["east/0", "east/1"], ["west/1"], []:
         before = sites.wait("whole")
         eventually(lambda: sites.wait("whole") > before + 1 or any(map(sites.has_ended, SITES)))

@@ -13,7 +13,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-import torch
 import torch.distributed as dist
 
 from ..errors import BraidError
@@ -37,6 +36,11 @@ class _Ranks:
         dist.all_gather_object(values, value, self._group)
         return values
 
+    def broadcast(self, value: T, root: int) -> T:
+        """Calls on objects work on any backend."""
+        dist.broadcast_object_list(values := [value], group=self._group, group_src=root)
+        return values[0]
+
     def on_disk(self, action: Callable[..., T], *arguments: Any) -> T | None:
         try:
             return None if self._failure else action(*arguments)
@@ -53,20 +57,17 @@ class _Ranks:
 
     def disks(self) -> list[int]:
         """For each rank, the first that sees the same folder."""
-        firsts = torch.full([dist.get_world_size(self._group)], -1, device="cpu")
-        while -1 in (known := firsts.tolist()):
-            first, token = known.index(-1), torch.tensor([secrets.randbits(62)], device="cpu")
+        firsts = [-1] * dist.get_world_size(self._group)
+        while -1 in firsts:
+            first, own, name = firsts.index(-1), firsts[self.rank], f".braid-{secrets.token_hex(8)}"
             if self.rank == first:
                 self.on_disk(lambda: self.folder.mkdir(parents=True, exist_ok=True))
-                self.on_disk((self.folder / f".braid-{token.item()}").touch)
-            dist.broadcast(token, group=self._group, group_src=first)
-            marker = self.folder / f".braid-{token.item()}"
-            if self.rank == first or (known[self.rank] == -1 and os.path.exists(marker)):
-                firsts[self.rank] = first
-            dist.all_reduce(firsts, dist.ReduceOp.MAX, self._group)
+                self.on_disk((self.folder / name).touch)
+            marker = self.folder / self.broadcast(name, first)
+            firsts = self.gather(first if self.rank == first or (own == -1 and os.path.exists(marker)) else own)
             if self.rank == first:
                 self.on_disk(marker.unlink)
-        return known
+        return firsts
 
     def files(self, own: Callable[[], Iterable[Path]]) -> list[File]:
         """Those that each rank gives, with the metadata last."""
@@ -82,32 +83,31 @@ class _Ranks:
         self.check()
 
     def _copy(self, holder: int, path: Path, size: int, takes: bool) -> None:
-        draft, gives = path.with_name(f".braid-{self.rank}"), holder == self.rank
+        draft, gives, is_whole = path.with_name(f".braid-{self.rank}"), holder == self.rank, True
         if takes:
             self.on_disk(draft.write_bytes, b"")
         for start in range(0, size, _PIECE):
-            piece = torch.zeros(min(_PIECE, size - start), dtype=torch.uint8, device="cpu")
-            if gives:
-                self.on_disk(_read, path, start, piece)
-            dist.broadcast(piece, group=self._group, group_src=holder)
-            if takes:
+            piece = self.broadcast(self.on_disk(_read, path, start, min(_PIECE, size - start)) if gives else None, holder)
+            is_whole &= piece is not None  # or else the holder will tell why
+            if takes and is_whole:
                 self.on_disk(_append, draft, piece)
-        if takes:
+        if takes and is_whole:
             self.on_disk(draft.replace, path)
-            with suppress(OSError):
-                draft.unlink()
+        with suppress(OSError):
+            draft.unlink()
 
 
-def _read(path: Path, start: int, piece: torch.Tensor) -> None:
+def _read(path: Path, start: int, length: int) -> bytes:
     with open(path, "rb") as file:
-        file.seek(start)
-        if file.readinto(piece.numpy().data) != len(piece):
-            raise OSError(f"{path} has shrunk")
+        piece = os.pread(file.fileno(), length, start)
+    if len(piece) != length:
+        raise OSError(f"{path} has shrunk")
+    return piece
 
 
-def _append(path: Path, piece: torch.Tensor) -> None:
+def _append(path: Path, piece: bytes) -> None:
     with open(path, "ab") as file:
-        file.write(piece.numpy().data)
+        file.write(piece)
         file.flush()
         os.fsync(file)
 

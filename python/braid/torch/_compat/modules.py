@@ -18,10 +18,11 @@ def is_wrapper(module: torch.nn.Module) -> bool:
 
 def own_attributes(module: torch.nn.Module) -> list[tuple[str, Any]]:
     """Its mode, and the attributes and forward hooks that its class or the script has given it. FSDP2's have random names."""
-    hooks = (*module._forward_pre_hooks.values(), *module._forward_hooks.values())
-    own_hooks = [hook for hook in hooks if not str(getattr(hook, "__module__", "")).startswith(_WATCHERS)]
     own = [item for item in vars(module).items() if item[0] not in _NOT_OWN and not item[0].startswith("__")]
-    return [*own, ("forward_hooks", own_hooks or None)]
+    if module._forward_pre_hooks or module._forward_hooks:
+        hooks = (*module._forward_pre_hooks.values(), *module._forward_hooks.values())
+        own.append(("forward_hooks", [each for each in hooks if not str(getattr(each, "__module__", "")).startswith(_WATCHERS)] or None))
+    return own
 
 
 def own_parameters(module: torch.nn.Module) -> list[Any]:

@@ -85,7 +85,7 @@ def _pin(data: Bytes) -> None:
 def host_copy_of(tensor: Tensor) -> Tensor:
     """Room for a tensor with no gaps, pinned if that is on a GPU. PyTorch's own pinned memory is rounded up to a power of two."""
     if not tensor.is_cuda:
-        return torch.empty_like(tensor)
+        return torch.empty_like(tensor, device="cpu")
     _memory.require(tensor.nbytes)
     pages = np.frombuffer(mmap.mmap(-1, tensor.nbytes), np.uint8)
     _pin(pages)

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from .._models._guard import digest
 from ._unsaved import Unsaved
-from ._values import Reader
+from ._values import Reader, matters
 
 Numbers = NDArray[np.int64]
 
@@ -81,7 +81,7 @@ class Undeclared:
         self._models, self._unsaved, self._reader = models, unsaved, Reader()
         self._values: dict[str, object] = {}
         self._spelt: dict[str, str] = {}  # as the slots hold them
-        self._names: set[str] = set()  # those that the members have too, for an error's sake
+        self._names: set[str] = set()  # that the members have had, for an error's sake
         self._kept_equal = 0
         self.is_on_trial = self.abstains = self._has_shared = False
         self._reset(np.zeros(_LEAST_SLOTS, bool))
@@ -89,7 +89,7 @@ class Undeclared:
     def _reset(self, own: NDArray[np.bool_]) -> None:
         """``own`` marks the slots in which members have differed. Their values are not read again."""
         self._own, self._slots, self._spelt = own, np.zeros(len(own), np.int64), {}
-        self._wants = functools.cache(lambda name: not (self._unsaved.ignores(name) or self._are_all(own, name)))
+        self._wants = functools.cache(lambda name: matters(name) and not (self._unsaved.ignores(name) or self._are_all(own, name)))
 
     def _are_all(self, marked: NDArray[np.bool_], name: str) -> bool:
         return bool(marked[_hashes_of(name) % len(self._own)].all())
@@ -98,7 +98,7 @@ class Undeclared:
         self._unsaved.begin({name: digest(value) for name, value in self._reader.read(self._models, self._wants).items()})
 
     def save(self) -> tuple[bytes, list[str]]:
-        return self._own.tobytes(), sorted({name.partition(".")[2] for name in self._values})
+        return self._own.tobytes(), sorted(self._names)
 
     def load(self, own: bytes, names: list[str]) -> None:
         self._reset(np.frombuffer(own, bool))
@@ -128,9 +128,10 @@ class Undeclared:
         return [int(self.abstains and not self.is_on_trial), *self._bounds().flatten().tolist()]
 
     def _bounds(self) -> Numbers:
-        now = {name: repr(value) for name, value in self._values.items()}
-        for name, value in now.items() ^ self._spelt.items():
+        now = dict(zip(self._values, map(repr, self._values.values()), strict=True))
+        for name, value in now.items() ^ self._spelt.items() if now != self._spelt else ():
             self._slots[_hashes_of(name) % len(self._slots)] ^= digest((name, value))
+            self._names.add(name.partition(".")[2])
         self._spelt, bounds = now, np.full((2, 2, len(self._slots) + 1), _NONE)
         if not self.abstains:
             slots = np.append(self._slots, self._kept_equal)

@@ -157,6 +157,9 @@ class Member:
         if not os.environ.get("BRAID_JOB"):
             raise BraidError("an elastic run needs a name, or it could join another: set BRAID_JOB, to the same at all its sites and to a new one for each run")
         job = self._job = _join(min_sites, teams, options or {}, self._new_job)
+        if not job._carriers:
+            job.close()
+            raise BraidError("the Braid agent is of an older release than this package: upgrade it")
         _await_neighbours(job)
         self.site, self._iteration, self._deal = job.site, 0, (job._carriers, job._groups)
         self.rank = job.site_ids[job.site] * len(job._carriers) + dist.get_rank()

@@ -47,9 +47,8 @@ def _is_settings(kind: type) -> bool:
     return bool(kind.__dictoffset__) and not (issubclass(kind, _NO_SETTINGS) or kind.__module__.startswith(_MACHINERY))
 
 
-@functools.cache
-def _is_bookkeeping(name: str) -> bool:
-    return bool(_BOOKKEEPING.search(name))
+def matters(name: str) -> bool:
+    return not _BOOKKEEPING.search(name)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -96,7 +95,7 @@ class Reader:
         self._large: dict[int, _Large] = {}  # by the value's id
         self._earlier: dict[int, _Large] = {}
 
-    def read(self, models: Iterable[torch.nn.Module], wants: Callable[[str], bool] = lambda name: True) -> dict[str, object]:
+    def read(self, models: Iterable[torch.nn.Module], wants: Callable[[str], bool] = matters) -> dict[str, object]:
         """The modules' attributes, and those of the objects that they hold, by names like "3 Class.name"."""
         found: dict[str, object] = {}
         seen: set[int] = set()
@@ -105,16 +104,17 @@ class Reader:
         def visit(prefix: str, attributes: Iterable[tuple[str, Any]]) -> None:
             for key, value in attributes:
                 name, kind = prefix + key, type(value)  # isinstance() would ask a proxy, which may be dead
-                is_opened = _is_settings(kind) and prefix.count(".") < _MOST_DEPTH and len(vars(value)) <= _MOST_ITEMS
-                if value is not None and not _is_bookkeeping(name) and wants(name):
-                    found[name] = kind.__name__ if is_opened else self.plain(value)
-                if is_opened and id(value) not in seen:
+                if kind in _SHORT or not (_is_settings(kind) and prefix.count(".") < _MOST_DEPTH):
+                    if value is not None and wants(name):
+                        found[name] = value if kind is bool else self.plain(value)
+                elif id(value) not in seen:
                     seen.add(id(value))
-                    visit(f"{name}.", [item for item in vars(value).items() if type(item[0]) is str])
+                    visit(f"{name}.", [("__class__", kind), *(item for item in vars(value).items() if type(item[0]) is str)])
 
         for number, module in enumerate(module for model in models for module in model.modules() if not is_wrapper(module)):
-            trained = [each.requires_grad for each in own_parameters(module) if each is not None]
-            visit(f"{number} {type(module).__name__}.", [*own_attributes(module), ("requires_grad", trained or None)])
+            visit(prefix := f"{number} {type(module).__name__}.", own_attributes(module))
+            if (parameters := own_parameters(module)) and wants(name := f"{prefix}requires_grad"):
+                found[name] = [each.requires_grad for each in parameters if each is not None]
         self._earlier = {}
         return found
 

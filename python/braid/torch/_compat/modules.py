@@ -21,7 +21,8 @@ def own_attributes(module: torch.nn.Module) -> list[tuple[str, Any]]:
     own = [item for item in vars(module).items() if item[0] not in _NOT_OWN and not item[0].startswith("__")]
     if module._forward_pre_hooks or module._forward_hooks:
         hooks = (*module._forward_pre_hooks.values(), *module._forward_hooks.values())
-        own.append(("forward_hooks", [each for each in hooks if not str(getattr(each, "__module__", "")).startswith(_WATCHERS)] or None))
+        own_hooks = [hook for hook in hooks if not str(getattr(hook, "__module__", "")).startswith(_WATCHERS)]
+        own.append(("forward_hooks", own_hooks or None))
     return own
 
 

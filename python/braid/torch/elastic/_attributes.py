@@ -89,7 +89,8 @@ class Undeclared:
     def _reset(self, own: NDArray[np.bool_]) -> None:
         """``own`` marks the slots in which members have differed. Their values are not read again."""
         self._own, self._slots, self._spelt = own, np.zeros(len(own), np.int64), {}
-        self._wants = functools.cache(lambda name: matters(name) and not (self._unsaved.ignores(name) or self._are_all(own, name)))
+        ignores = self._unsaved.ignores
+        self._wants = functools.cache(lambda name: matters(name) and not (ignores(name) or self._are_all(own, name)))
 
     def _are_all(self, marked: NDArray[np.bool_], name: str) -> bool:
         return bool(marked[_hashes_of(name) % len(self._own)].all())

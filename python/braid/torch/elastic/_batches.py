@@ -50,7 +50,7 @@ class GlobalBatches:
         self.number, self._ranks = state["number"], list(map(int, state["ranks"].split()))
 
     def deal(self, site: int, rank: int, ranks: int, most_ranks: int) -> None:
-        """Give this ``rank``, of a ``site`` that has so many ``ranks``, its share."""
+        """Give this ``rank``, of a ``site`` that has so many ``ranks``, its share. ``most_ranks`` bounds those of all sites."""
         batch, total = self.whole(self.number), sum(self._ranks)
         share = batch[sum(self._ranks[:site]) + rank :: total] if self._ranks[site : site + 1] == [ranks] else []
         # A pass needs samples even for nothing, and no more than its memory is meant for.

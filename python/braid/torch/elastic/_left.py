@@ -59,14 +59,15 @@ class OwnModel:
         in_block: The script is inside `with diloco:`.
     """
 
-    def __init__(self, model: torch.nn.Module) -> None:
-        self._model, self._allowed, self._guards = model, 0, contextlib.ExitStack()
+    def __init__(self, model: torch.nn.Module, warn: Callable[[str], None]) -> None:
+        self._model, self._warn, self._allowed, self._guards = model, warn, 0, contextlib.ExitStack()
         self.is_own = self.in_block = False
 
     def refuse(self) -> None:
         self.lift()
         if not self.is_own:
             return
+        self._warn("the loop was left before its last sync, so the model is this site's own until diloco.finish()")
         embargo = Embargo([self._model], self._check)
         self._guards.callback(embargo.lift)
         for module in self._model.modules():

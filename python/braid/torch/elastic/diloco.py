@@ -98,7 +98,7 @@ class DiLoCo:
         if (options or {}).get("error_feedback"):
             raise ValueError("error_feedback would add one fragment's rounding to the next one's weights: leave it out")
         self._outer = common.make_outer(outer)
-        self._rates, self._own_model = OuterRates(self._outer), OwnModel(model)
+        self._rates, self._own_model = OuterRates(self._outer), OwnModel(model, self._warn)
         self._used = Used(model, schedule, self._rates, self._delay + interval + 1)
         self._progress = Progress(self._used, schedule, interval)
         common.take_model()

@@ -104,7 +104,8 @@ class Elastic(Member):
         self._snapshot = self._state.snapshot(self._progress())
         self._replica.begin()
         if self._batches:
-            self._batches.deal(self._job.site_ids[self.site], self._site.rank, self._site.size, self._site.shards)
+            site = self._site
+            self._batches.deal(self._job.site_ids[self.site], site.rank, site.size, site.shards * len(self._job.sites))
 
     # The sum.
 

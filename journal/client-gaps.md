@@ -17,6 +17,7 @@ Values had been compared by class and name, since 256 slots could hide nothing o
 
 - A large value is read when it is replaced or PyTorch counts a write, and in the sum after a state is shared. A value that is each site's own is never read again.
 - **DiLoCo compares after a round's first iteration,** since that is where a site jumps to. The first draft compared at the send, and would have missed a site that trained wrongly until the script next set the value.
+  With a delay of a whole round the last sync is the first to hold two such iterations, so there every sync compares two.
 - **Two wrong guesses.** To read large values only when a site is returning missed an array, because DiLoCo sends a sync again without looking again. And ranks with a torn checkpoint jump alone, so the trial must be agreed within the site.
 - **Cost.** CPU time of one iteration's comparison, as the median of 60, twice each on a busy machine:
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 from sites import Trainer, ddp, failed, loss_on, network, sites  # noqa: F401
-from test_diloco import Learner
+from test_diloco import INTERVAL, Learner
 
 COUNT, KILLED_AT = 15, 6
 
@@ -42,7 +42,10 @@ CHANGES = {
 
 
 def changing(rank, whats, diloco=None, until=2, spares=1):
-    """Each change is made to a gate of its own. Other gates, which no pass uses, have a scale that is each site's own."""
+    """Each change is made to a gate of its own. It is made again later, but not as a round begins.
+
+    Other gates, which no pass uses, have a scale that is each site's own.
+    """
     module, gates = network(), {what: Gate() for what in whats}
     module.extend(gates.values())
     module[0].spares = torch.nn.ModuleList(Gate() for _ in range(spares))
@@ -50,7 +53,7 @@ def changing(rank, whats, diloco=None, until=2, spares=1):
         gates["closure"].activation = scaling(1.0)
 
     def before(iteration):
-        for what, gate in gates.items() if 1 <= iteration < until or iteration > KILLED_AT else ():
+        for what, gate in gates.items() if 1 <= iteration < until or (iteration > KILLED_AT and iteration % INTERVAL) else ():
             CHANGES[what][1](gate)
         for spare in module[0].spares:
             spare.scale = rank.site

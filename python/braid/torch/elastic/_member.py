@@ -13,6 +13,7 @@ import atexit
 import dis
 import functools
 import inspect
+import itertools
 import os
 import secrets
 import sys
@@ -168,6 +169,7 @@ class Member:
         self._replica = self._new_replica(state)
         self._unsaved = Unsaved(self._replica.models)
         self._undeclared = Undeclared(self._replica.models, self._unsaved)
+        self._looks = [self._undeclared]  # one for each iteration whose modules a sum compares
         self._state = State(state, self._site, self._replica.teams, self._unsaved)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
@@ -447,7 +449,7 @@ class Member:
         self._sum = None
 
     def _claims(self) -> list[int]:
-        return [self._token, *self._undeclared.claim(), *self._claim()]
+        return [self._token, *(number for look in self._looks for number in look.claim()), *self._claim()]
 
     def _claim(self) -> list[int]:
         return self._epochs.claim(self._iteration)
@@ -475,7 +477,7 @@ class Member:
             self._note_failure(error or BraidError("another rank of the site has been left out"))
             return None
         token, *claims = self._sum.maxima()
-        length = self._undeclared.claim_length
+        length = sum(look.claim_length for look in self._looks)
         verdict = self._judge(claims[length:])
         if verdict in (Verdict.AGREED, Verdict.UNEVEN) and not self._modules_agree(claims[:length]):
             verdict = Verdict.VOID
@@ -496,12 +498,14 @@ class Member:
         return verdict
 
     def _modules_agree(self, maxima: list[int]) -> bool:
-        undeclared = self._undeclared
-        if undeclared.is_on_trial:
-            self._leave_if_any(undeclared.judge(maxima, self._takes_attributes), "another of its ranks lacks a change to its modules")
-        if not undeclared.counts(maxima):
+        numbers = iter(maxima)
+        claims = [(look, list(itertools.islice(numbers, look.claim_length))) for look in self._looks]
+        for look, claim in claims:
+            if look.is_on_trial:
+                self._leave_if_any(look.judge(claim, self._takes_attributes), "another of its ranks lacks a change to its modules")
+        if not all(look.counts(claim) for look, claim in claims):
             return False
-        if drifted := undeclared.accept(maxima):
+        if drifted := [name for look, claim in claims for name in look.accept(claim)]:
             raise DivergedError(drifted[0], self._job.members, [], advice_on(drifted[0]))
         return True
 
@@ -692,7 +696,7 @@ class Member:
 
     def _progress(self, passes_over: bool = False) -> tuple[Any, ...]:
         """What travels with the state."""
-        of_replica = self._replica.with_gradients(), self._replica.buffer_teams, self._undeclared.save()
+        of_replica = self._replica.with_gradients(), self._replica.buffer_teams, [look.save() for look in self._looks]
         return self._iteration, vars(self._epochs.history), self._closed_at, self._guard.wait, passes_over, of_replica
 
     def _place_of(self, part: Bytes) -> tuple[int, History]:
@@ -706,7 +710,8 @@ class Member:
         try:
             self._iteration, history, self._closed_at, self._guard.wait, passes_over, of_replica = self._state.load(part, source, first)
             with_gradients, buffer_teams, undeclared = of_replica
-            self._undeclared.load(*undeclared)
+            for look, saved in zip(self._looks, undeclared, strict=True):
+                look.load(*saved)
             epochs.history = History(**history)
             self._replica.reset_gradients(with_gradients)
             self._replica.buffer_teams = self._replica.count_buffer_teams() if first else buffer_teams

@@ -14,6 +14,7 @@ from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError, JobLostError
 from ...job import Job
 from .._layout import log
+from ._attributes import Undeclared
 from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._member import Attempt, Member
@@ -46,14 +47,16 @@ class Rounds(Member):
     Each step says where the scripts have stopped. Once all have, it counts nowhere, and its round is taken again as the last.
     """
 
-    def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, **state: Any) -> None:
+    def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, sends_first: bool, **state: Any) -> None:
         super().__init__(min_sites, options, {"used": used, **state}, state["common"].teams)
         self._used, self._common = used, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
-        self._looked_at: int | None = None
+        # If a round's fragment is sent before it trains, a sync may be the first to hold two rounds' first iterations.
+        self._looks += [Undeclared(self._replica.models, self._unsaved)] * sends_first
+        self._looked_in: dict[int, int] = {}  # by place in those, the round
 
     def attempts(self, rounds: int) -> Iterator[Attempt]:
         """A round comes again if its sync has not counted."""
@@ -152,26 +155,27 @@ class Rounds(Member):
     @property
     def is_on_trial(self) -> bool:
         """Whether its modules have yet to be compared with the members' since it jumped."""
-        return self._undeclared.is_on_trial
+        return any(look.is_on_trial for look in self._looks)
 
     def note_jump(self) -> None:
-        self._undeclared.is_on_trial, self._looked_at = True, None
+        self._looked_in = {}
+        for look in self._looks:
+            look.is_on_trial = True
 
-    def look_at_modules(self, iteration: int) -> None:
-        self._looked_at = iteration
-        self._undeclared.look(afresh=True, expects_a_site=True)  # its sync may be sent again for one
+    def look_at_modules(self) -> None:
+        """After a round's first iteration."""
+        self._looked_in[place := self.number % len(self._looks)] = self.number
+        self._looks[place].look(afresh=True, expects_a_site=True)  # its sync may be sent again for one
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""
         self._lacks_seat = self._lacks_seat and self.at_any_rank(not self._job._take_seat())
         return not self._lacks_seat
 
-    def send(self, exchange: Exchange, lag: int, round_time: float, compared: int) -> None:
-        """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more.
-
-        The sync compares the modules as the iteration ``compared`` left them.
-        """
-        self._undeclared.abstains = self._looked_at != compared
+    def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
+        """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
+        for number in range(self.number, self.number - len(self._looks), -1):
+            self._looks[place := number % len(self._looks)].abstains = self._looked_in.get(place) != number
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         buffers = self._replica.buffers
         self._send(*exchange.collectives())  # which writes the buffers' copies

@@ -103,7 +103,7 @@ class DiLoCo:
         self._progress = Progress(self._used, schedule, interval)
         common.take_model()
         options = {**(options or {}), "error_feedback": False}
-        self._rounds = Rounds(min_sites, options, self._used, common=common, outer=self._rates)
+        self._rounds = Rounds(min_sites, options, self._used, self._delay == interval, common=common, outer=self._rates)
         self.site, self.rank = self._rounds.site, self._rounds.rank
         self._is_resumed = self._has_ended = self._is_closed = False
         self._run: Iterator[int] | None = None  # it outlives the script's loops, for finish()
@@ -278,7 +278,6 @@ class DiLoCo:
                     self._rates.take_synced()
             if trains:
                 yield from self._train_to(send_at)
-            compared = common.iteration if exchange or send_at > common.iteration else self._end_of(number - 2)
             if exchange is None:
                 is_unproven = self._used.needs_proof() or rounds.is_on_trial
                 if progress.has_stopped and progress.next == progress.since + 1 and is_unproven:
@@ -288,7 +287,7 @@ class DiLoCo:
                 exchange = Exchange(common, work, self._rates)
                 self._used.note_send(common.iteration - self._delay)
             reached = progress.next if rounds.stopped_at is None else rounds.stopped_at
-            rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time(), compared)
+            rounds.send(exchange, 2 * max(0, send_at - reached) + (not progress.has_trained), self._round_time())
             if trains:
                 yield from self._train_to(end)
             rounds.await_commit(attempt)
@@ -304,7 +303,7 @@ class DiLoCo:
         for iteration in self._progress.train_to(end):
             yield iteration
             if iteration == self._common.iteration and not self._progress.has_stopped:
-                self._rounds.look_at_modules(iteration)
+                self._rounds.look_at_modules()
 
     def _end_of(self, number: int) -> int:
         return (number + 1) * self._inner_steps // len(self._common.fragments)

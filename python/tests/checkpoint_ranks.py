@@ -13,7 +13,7 @@ from torch.distributed.tensor import Replicate, Shard, distribute_tensor
 import braid.torch
 from braid.torch import _checkpoints
 
-_checkpoints._PIECE = 1000
+_checkpoints._PIECE = 4000
 dist.init_process_group("braid")
 RANK, (SITE, HOST) = dist.get_rank(), braid.locate()
 MESH, OWN_SITE = dist.init_device_mesh("cpu", (3, 2)), braid.torch.site_group()

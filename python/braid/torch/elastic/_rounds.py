@@ -175,7 +175,8 @@ class Rounds(Member):
     def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
         """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
         for number in range(self.number, self.number - len(self._looks), -1):
-            self._looks[place := number % len(self._looks)].abstains = self._looked_in.get(place) != number
+            place = number % len(self._looks)
+            self._looks[place].abstains = self._looked_in.get(place) != number
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         buffers = self._replica.buffers
         self._send(*exchange.collectives())  # which writes the buffers' copies

@@ -20,6 +20,7 @@ type Machine interface {
 type Driver struct {
 	machine Machine
 	flush   func(now time.Time)
+	ticking sync.WaitGroup
 
 	mu      sync.Mutex
 	now     time.Time
@@ -28,11 +29,12 @@ type Driver struct {
 	stopped bool
 }
 
-// New starts ticking m. flush, if not nil, is called before every unlock.
+// New starts ticking m, until Stop. flush, if not nil, is called before every unlock.
 func New(m Machine, flush func(now time.Time)) *Driver {
 	d := &Driver{machine: m, flush: flush}
 	d.armed = d.Lock()
-	d.timer = time.AfterFunc(Soonest, d.tick)
+	d.timer = time.NewTimer(Soonest)
+	d.ticking.Go(d.tick)
 	d.Unlock()
 	return d
 }
@@ -65,21 +67,26 @@ func (d *Driver) Do(f func(now time.Time)) {
 	f(now)
 }
 
+// tick keeps its goroutine. A new one for each tick would have to grow its stack each time.
 func (d *Driver) tick() {
-	d.Do(func(now time.Time) {
-		d.armed = (time.Time{})
-		if !d.stopped {
-			d.machine.Tick(now)
-		}
-	})
+	for stopped := false; !stopped; {
+		<-d.timer.C
+		d.Do(func(now time.Time) {
+			d.armed, stopped = time.Time{}, d.stopped
+			if !stopped {
+				d.machine.Tick(now)
+			}
+		})
+	}
 }
 
 // Stop ends the ticks. The machine can still be locked and read.
 func (d *Driver) Stop() {
 	d.Do(func(time.Time) {
 		d.stopped = true
-		d.timer.Stop()
+		d.timer.Reset(Soonest)
 	})
+	d.ticking.Wait()
 }
 
 // Signal wakes one goroutine, now or when it next waits. Make one with NewSignal.

@@ -61,12 +61,14 @@ type Endpoint struct {
 	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
 	workers *workers.Pool
-	core    *endpoint.Endpoint     // guarded by driver
-	jobs    map[*Job]bool          // guarded by driver
-	checked map[pki.Identity]error // guarded by driver: the verdicts on hosts' certificates that the book lacks
-	tallies tallies                // guarded by driver
-	objects objects                // guarded by driver
-	stepLog *steplog.Log           // may be nil
+	writers lan.Writers
+	bursts  [mesh.MaxRelays][]*wire.Frame // each belongs to the reader of one relay
+	core    *endpoint.Endpoint            // guarded by driver
+	jobs    map[*Job]bool                 // guarded by driver
+	checked map[pki.Identity]error        // guarded by driver: the verdicts on hosts' certificates that the book lacks
+	tallies tallies                       // guarded by driver
+	objects objects                       // guarded by driver
+	stepLog *steplog.Log                  // may be nil
 	closed  context.Context
 	stop    func()
 	closing sync.Once
@@ -157,7 +159,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 		e.closeStepLog()
 		return nil, err
 	}
-	e.workers = workers.Start(e.driver, e.core.Collectives.Host)
+	e.workers = workers.Start(e.driver, e.core.Collectives.Host, &e.writers)
 	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
 	closed, end := context.WithCancelCause(context.Background())
 	e.closed, e.stop = closed, func() { end(nil) }
@@ -202,8 +204,10 @@ func (e *Endpoint) connect() {
 			e.driver.Do(func(now time.Time) { wills = e.core.Collectives.Wills(now) })
 			return wills
 		},
-		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
-		Receive: e.receive,
+		Attach:   func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
+		Receive:  e.receive,
+		EndBurst: e.takeBurst,
+		Writers:  &e.writers,
 		Follow: func(c *config.Cluster) {
 			e.driver.Do(func(time.Time) {
 				e.core.Access.SetRelays(c.RelayIDs(e.node.SiteID()))
@@ -217,17 +221,22 @@ func (e *Endpoint) connect() {
 	})
 }
 
-// receive takes a frame from a relay. It returns late if the workers have fallen behind.
+// receive takes a frame from a relay.
 func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
 	e.core.Keys.Decrypt(f)
-	var relief <-chan struct{}
-	e.driver.Do(func(now time.Time) {
-		e.core.FromRelay(now, relay, f)
-		relief = e.workers.Relief()
+	e.bursts[relay] = append(e.bursts[relay], f)
+}
+
+// takeBurst acts on what a relay has sent, in one turn of the lock. It returns late if the workers have fallen behind.
+func (e *Endpoint) takeBurst(relay uint8, behind bool) {
+	frames := e.bursts[relay]
+	e.workers.Turn(behind, func(now time.Time) {
+		for _, f := range frames {
+			e.core.FromRelay(now, relay, f)
+		}
 	})
-	if relief != nil {
-		<-relief
-	}
+	clear(frames)
+	e.bursts[relay] = frames[:0]
 }
 
 // Addr returns the endpoint's own address, with no port.

@@ -14,6 +14,7 @@ package workers
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -32,26 +33,40 @@ const (
 	crowded = 512
 )
 
+// Writers is a *lan.Writers.
+type Writers interface {
+	Hold()
+	Release(busy bool)
+}
+
 // Pool is an engine's workers.
 type Pool struct {
 	driver  *drive.Driver
 	engine  *reduce.Host
+	writers Writers
 	stop    chan struct{}
 	running sync.WaitGroup
 
 	// Guarded by driver.
-	idle    []drive.Signal // the last to rest is the first woken, while its cache is warm
+	idle    []*worker // the last to rest is the first woken, while its cache is warm
 	awake   int
 	relieve chan struct{} // not nil while a reader waits
 }
 
+// worker belongs to whoever has taken it from Pool.idle: its own goroutine, or a reader.
+type worker struct {
+	wake   drive.Signal
+	tasks  []*reduce.Task
+	memory *codec.Worker // nil until it has had work
+}
+
 // Start starts the workers of an engine that driver guards.
-func Start(driver *drive.Driver, engine *reduce.Host) *Pool {
-	p := &Pool{driver: driver, engine: engine, stop: make(chan struct{})}
+func Start(driver *drive.Driver, engine *reduce.Host, writers Writers) *Pool {
+	p := &Pool{driver: driver, engine: engine, writers: writers, stop: make(chan struct{})}
 	for range min(runtime.NumCPU(), most) {
-		wake := drive.NewSignal()
-		p.idle = append(p.idle, wake)
-		p.running.Go(func() { p.work(wake) })
+		w := &worker{wake: drive.NewSignal()}
+		p.idle = append(p.idle, w)
+		p.running.Go(func() { p.work(w) })
 	}
 	return p
 }
@@ -63,69 +78,96 @@ func Processors() int { return min(runtime.GOMAXPROCS(0), most) }
 func (p *Pool) Dispatch() {
 	waiting, _ := p.engine.Tasks()
 	for waiting > p.awake*tasksEach && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
-		last := len(p.idle) - 1
-		p.idle[last].Raise()
-		p.idle = p.idle[:last]
-		p.awake++
+		p.hire().wake.Raise()
 	}
 }
 
-// Relief returns a channel to wait on before reading more, or nil if there is no need. It needs the driver locked.
-func (p *Pool) Relief() <-chan struct{} {
+func (p *Pool) hire() *worker {
+	last := len(p.idle) - 1
+	w := p.idle[last]
+	p.idle, p.awake = p.idle[:last], p.awake+1
+	return w
+}
+
+// Turn calls deliver with the driver locked, for a reader. Unless that is behind, it then does the first tasks itself,
+// while their chunks are in its core's cache. It returns late if the workers have fallen behind.
+func (p *Pool) Turn(behind bool, deliver func(now time.Time)) {
+	var w *worker
+	p.writers.Hold()
+	now := p.driver.Lock()
+	deliver(now)
 	_, arrived := p.engine.Tasks()
-	if arrived < crowded {
-		return nil
+	if arrived > 0 && !behind && len(p.idle) > 0 {
+		w = p.hire()
+		p.take(w, min(arrived, tasksEach))
 	}
-	if p.relieve == nil {
+	if arrived >= crowded && p.relieve == nil {
 		p.relieve = make(chan struct{})
 	}
-	return p.relieve
+	relief := p.relieve
+	p.driver.Unlock()
+	p.writers.Release(behind)
+	if w != nil {
+		w.run()
+		p.exchange(w, 0)
+	}
+	if relief != nil {
+		<-relief
+	}
 }
 
-// Stop waits for the workers to end. Nobody may be waiting for relief.
+// Stop waits for the workers to end. Nobody may be in a Turn.
 func (p *Pool) Stop() {
 	close(p.stop)
 	p.running.Wait()
 }
 
-func (p *Pool) work(wake drive.Signal) {
-	var memory *codec.Worker
-	tasks := make([]*reduce.Task, 0, batch)
+func (p *Pool) work(w *worker) {
 	for {
 		select {
-		case <-wake:
+		case <-w.wake:
 		case <-p.stop:
 			return
 		}
-		if memory == nil {
-			memory = new(codec.Worker)
-		}
-		for tasks = p.exchange(tasks, wake); len(tasks) > 0; tasks = p.exchange(tasks, wake) {
-			if len(tasks) == batch {
+		for p.exchange(w, batch) {
+			if len(w.tasks) == batch {
 				// On a host with one processor, what has just been sent would otherwise wait 10 ms to be written.
 				runtime.Gosched()
 			}
-			for _, t := range tasks {
-				t.Run(memory)
-			}
+			w.run()
 		}
 	}
 }
 
-// exchange finishes tasks and takes others in their place. If there are none, the worker is idle again.
-func (p *Pool) exchange(tasks []*reduce.Task, wake drive.Signal) []*reduce.Task {
+func (w *worker) run() {
+	if w.memory == nil {
+		w.memory = new(codec.Worker)
+	}
+	for _, t := range w.tasks {
+		t.Run(w.memory)
+	}
+}
+
+func (p *Pool) take(w *worker, n int) {
+	for range n {
+		w.tasks = append(w.tasks, p.engine.TakeTask())
+	}
+}
+
+// exchange finishes a worker's tasks, and gives it up to so many others. If it gets none, it is idle again, and no longer the caller's.
+func (p *Pool) exchange(w *worker, next int) (more bool) {
+	p.writers.Hold()
+	defer p.writers.Release(false)
 	now := p.driver.Lock()
 	defer p.driver.Unlock()
-	for _, t := range tasks {
+	for _, t := range w.tasks {
 		p.engine.FinishTask(now, t)
 	}
-	tasks = tasks[:0]
+	w.tasks = w.tasks[:0]
 	waiting, _ := p.engine.Tasks()
-	for range min(waiting, batch) {
-		tasks = append(tasks, p.engine.TakeTask())
-	}
-	if len(tasks) == 0 {
-		p.idle = append(p.idle, wake)
+	p.take(w, min(waiting, next))
+	if len(w.tasks) == 0 {
+		p.idle = append(p.idle, w)
 		p.awake--
 	}
 	_, arrived := p.engine.Tasks()
@@ -133,5 +175,5 @@ func (p *Pool) exchange(tasks []*reduce.Task, wake drive.Signal) []*reduce.Task 
 		close(p.relieve)
 		p.relieve = nil
 	}
-	return tasks
+	return len(w.tasks) > 0
 }

@@ -39,6 +39,7 @@ type Relay struct {
 	cluster  atomic.Pointer[config.Cluster]
 	listener net.Listener
 	packets  *udp.Server
+	writers  lan.Writers
 	offers   offers
 	runs     runs
 	driver   *drive.Driver
@@ -67,6 +68,7 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 		r.listener.Close()
 		return nil, cannotBind(node, err)
 	}
+	r.packets.Writers = &r.writers
 	c := node.Cluster
 	r.cluster.Store(c)
 	r.runs = r.newRuns()
@@ -134,7 +136,8 @@ func (r *Relay) connect(ctx context.Context) {
 	defer pairings.Stop()
 	pairings.Keep(ctx, r.farSites(), r.pair)
 	lan.Run(ctx, r.node, r.book, r.log, lan.Handler{
-		Choice: &r.duty.siblings,
+		Choice:  &r.duty.siblings,
+		Writers: &r.writers,
 		Attach: func(id uint8, port access.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
@@ -294,6 +297,7 @@ var clientRoles = map[pki.Role]relay.Role{
 
 func (r *Relay) serveClient(conn *secure.Conn) error {
 	port := lan.NewPort(conn)
+	port.Writers = &r.writers
 	role := clientRoles[conn.Peer.Role]
 	if conn.Purpose == secure.Watch {
 		role = relay.Watcher

@@ -31,12 +31,15 @@ const compareEvery = 5 * time.Second
 type Handler struct {
 	Attach  func(relay uint8, port access.Port) // with a nil port when the connection ends
 	Receive func(relay uint8, f *wire.Frame)    // keeps the frame
-	Follow  func(*config.Cluster)               // takes each new cluster file, before the connections change to suit it
-	Watch   bool                                // attach only to look: see secure.Watch
-	Dialer  secure.Dialer                       // may be nil
-	Choice  *Choice                             // nil for every relay
-	Process uint32                              // a host's, as in mesh.Ended; 0 for a node that holds no lifeline
-	Wills   func() []mesh.Will                  // what it leaves on those when it ends; may be nil
+	// EndBurst and Writers are as in Port, and may be nil.
+	EndBurst func(relay uint8, behind bool)
+	Writers  *Writers
+	Follow   func(*config.Cluster) // takes each new cluster file, before the connections change to suit it
+	Watch    bool                  // attach only to look: see secure.Watch
+	Dialer   secure.Dialer         // may be nil
+	Choice   *Choice               // nil for every relay
+	Process  uint32                // a host's, as in mesh.Ended; 0 for a node that holds no lifeline
+	Wills    func() []mesh.Will    // what it leaves on those when it ends; may be nil
 }
 
 // Dialer keeps a node connected to the relays of its site that it has chosen, but never itself.
@@ -163,6 +166,10 @@ func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 		}
 	})()
 	port, relay := NewPort(conn), uint8(call.To.ID)
+	port.Writers = d.handler.Writers
+	if d.handler.EndBurst != nil {
+		port.EndBurst = func(behind bool) { d.handler.EndBurst(relay, behind) }
+	}
 	d.handler.Attach(relay, port)
 	defer d.handler.Attach(relay, nil)
 	_ = port.Run(func(f *wire.Frame) {

@@ -4,6 +4,7 @@ package lan
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,16 +27,32 @@ const (
 	portLimit    = 24 << 20
 	processLimit = 64 << 20
 	controlLimit = 8 << 20
+
+	// A burst is the frames that have come together, up to burstBytes, which a core's cache holds, or burstFrames.
+	burstBytes  = 256 << 10
+	burstFrames = 64
+	// A reader is behind once behindAfter bursts in a row have not emptied its socket.
+	behindAfter = 4
 )
 
 var processMemory atomic.Int64
 
 // Port is a connection with a bounded queue of frames to write. It is an access.Port.
 type Port struct {
-	conn *secure.Conn
-	wake drive.Signal
+	// Writers and EndBurst may be set before the port is used.
+	Writers *Writers
+	// EndBurst is called after each burst of frames, and so before the reader waits. A reader that is behind should leave what it can to other goroutines.
+	EndBurst func(behind bool)
 
-	mu     sync.Mutex // last in the lock order
+	conn   *secure.Conn
+	wake   drive.Signal
+	listed bool // guarded by Writers
+
+	writing sync.Mutex    // before mu; only the port's own writer waits for it
+	batch   []*wire.Frame // that has been sealed, and not all written
+	failed  error
+
+	mu     sync.Mutex // last in the lock order, but for that of Writers
 	queues [wire.Classes]fifo.Queue[queued]
 	memory [2]int // of control frames, and of chunks
 	closed bool
@@ -71,7 +88,7 @@ func (p *Port) Send(f *wire.Frame) bool {
 	p.queues[min(f.Class(), wire.Bulk)].Push(queued{f, time.Now()})
 	p.memory[q] += weight(f)
 	processMemory.Add(int64(cap(f.B)))
-	p.wake.Raise()
+	p.Writers.rouse(p)
 	return true
 }
 
@@ -98,6 +115,18 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 func (p *Port) Run(receive func(*wire.Frame)) error {
 	defer drive.Go(context.Background(), p.write)()
 	defer p.conn.Close()
+	var bytes, frames, unbroken int
+	end := func() {
+		if frames > 0 && p.EndBurst != nil {
+			p.EndBurst(unbroken >= behindAfter)
+		}
+		bytes, frames = 0, 0
+	}
+	defer end()
+	pause := func() {
+		unbroken = 0
+		end()
+	}
 	for {
 		f, err := p.conn.ReadFrame()
 		if err != nil {
@@ -108,31 +137,84 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 			// to that: after any loss, to 30 Mbit/s. A relay that had recovered would then never pass a padded checkup.
 			rawio.Acknowledge(p.conn.Socket())
 		}
+		bytes, frames = bytes+len(f.B), frames+1
 		receive(f)
+		if bytes >= burstBytes || frames == burstFrames {
+			unbroken++
+			end()
+		}
+		if p.EndBurst != nil {
+			p.conn.BeforeWaiting(pause)
+		}
 	}
 }
 
 func (p *Port) write(ctx context.Context) {
-	var batch []*wire.Frame
 	for open := true; open; {
-		batch = p.take(batch[:0])
-		if len(batch) > 0 {
-			open = p.conn.WriteFrames(batch...) == nil
-			release(batch)
-			p.measure()
+		p.writing.Lock()
+		wrote, err := p.writeLocked(true)
+		p.writing.Unlock()
+		open = err == nil
+		if wrote || !open {
 			continue
 		}
 		select {
 		case <-p.wake:
+			runtime.Gosched() // on one processor, whatever else is ready may have more for the same write
 		case <-ctx.Done():
 			open = false
 		}
 	}
 	p.conn.Close()
+	p.writing.Lock()
+	defer p.writing.Unlock()
 	p.mu.Lock()
 	p.closed = true
 	p.mu.Unlock()
-	release(p.take(nil))
+	release(p.take(p.batch))
+	p.batch = nil
+}
+
+// writeLocked writes the batch that has been begun, or else the next. It reports whether there was one.
+func (p *Port) writeLocked(wait bool) (bool, error) {
+	if len(p.batch) == 0 && p.failed == nil {
+		p.batch = p.take(p.batch)
+		if len(p.batch) == 0 {
+			return false, nil
+		}
+		p.failed = p.conn.Seal(p.batch)
+	}
+	if p.failed != nil {
+		return false, p.failed
+	}
+	var done bool
+	done, p.failed = p.conn.Flush(wait)
+	if done {
+		release(p.batch)
+		p.batch = p.batch[:0]
+		p.measure()
+	}
+	return true, p.failed
+}
+
+// writeNow writes one batch, if that needs no waiting, and leaves the rest to the port's own writer.
+func (p *Port) writeNow() {
+	finished := false
+	if p.writing.TryLock() {
+		_, err := p.writeLocked(false)
+		finished = err == nil && len(p.batch) == 0
+		p.writing.Unlock()
+	}
+	if !finished || p.held() > 0 {
+		p.wake.Raise()
+	}
+}
+
+// held returns the weight of the frames that are queued.
+func (p *Port) held() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.memory[0] + p.memory[1]
 }
 
 func release(frames []*wire.Frame) {

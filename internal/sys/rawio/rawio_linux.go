@@ -50,6 +50,8 @@ func Acknowledge(conn io.Closer) {
 type Socket struct {
 	raw     syscall.RawConn
 	in, out call
+	pause   func() // see BeforeWaiting
+	dry     bool   // the last read of a stream was short
 }
 
 // call is one recvmsg or sendmsg.
@@ -58,6 +60,7 @@ type call struct {
 	vectors []unix.Iovec
 	n       int
 	errno   syscall.Errno
+	hasty   bool // it ends with EAGAIN, and does not wait
 	try     func(fd uintptr) bool
 }
 
@@ -92,7 +95,7 @@ func (c *call) bind(trap, flags uintptr) {
 			n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&c.header)), flags)
 			c.n, c.errno = int(n), errno
 			if errno != unix.EINTR {
-				return errno != unix.EAGAIN
+				return errno != unix.EAGAIN || c.hasty
 			}
 		}
 	}
@@ -117,13 +120,31 @@ func (c *call) result(name string, err error) (int, error) {
 	return c.n, nil
 }
 
+// BeforeWaiting has the reader call pause, once, when it has read all that has come. pause may write, or close the connection. nil withdraws it.
+func (s *Socket) BeforeWaiting(pause func()) { s.pause = pause }
+
+func (s *Socket) read() (int, error) {
+	if pause := s.pause; pause != nil {
+		if !s.dry {
+			s.in.hasty = true
+			if err := s.raw.Read(s.in.try); err != nil || s.in.errno != unix.EAGAIN {
+				return s.in.result("recvmsg", err)
+			}
+		}
+		s.pause = nil
+		pause()
+	}
+	s.in.hasty = false
+	return s.in.result("recvmsg", s.raw.Read(s.in.try))
+}
+
 // ReadMessage reads once. control and from may be nil.
 func (s *Socket) ReadMessage(p, control []byte, from *Peer) (n, controlSize int, err error) {
 	if from != nil {
 		from.size = unix.SizeofSockaddrAny
 	}
 	s.in.prepare(p, control, from)
-	n, err = s.in.result("recvmsg", s.raw.Read(s.in.try))
+	n, err = s.read()
 	if from != nil {
 		from.size = s.in.header.Namelen
 	}
@@ -150,21 +171,26 @@ func (c *call) gather(parts ...[]byte) {
 // ReadTwo reads once from a stream, into first, which must not be empty, and then into second.
 func (s *Socket) ReadTwo(first, second []byte) (int, error) {
 	s.in.gather(first, second)
-	n, err := s.in.result("recvmsg", s.raw.Read(s.in.try))
+	n, err := s.read()
+	s.dry = n < len(first)+len(second)
 	if n == 0 && err == nil {
 		err = io.EOF
 	}
 	return n, err
 }
 
-// WriteAll writes parts to a stream, and may change the list.
-func (s *Socket) WriteAll(parts [][]byte) error {
+// WriteParts writes parts to a stream, and may change the list. Unless it may wait, it returns those that the kernel has no room for.
+func (s *Socket) WriteParts(parts [][]byte, wait bool) (left [][]byte, err error) {
 	defer func() { clear(s.out.vectors[:cap(s.out.vectors)]) }() // an idle connection must not keep them in memory
-	for len(parts) > 0 {
+	for s.out.hasty = !wait; len(parts) > 0; {
 		s.out.gather(parts...)
-		n, err := s.out.result("sendmsg", s.raw.Write(s.out.try))
+		err := s.raw.Write(s.out.try)
+		if err == nil && s.out.errno == unix.EAGAIN {
+			break
+		}
+		n, err := s.out.result("sendmsg", err)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for ; len(parts) > 0 && n >= len(parts[0]); parts = parts[1:] {
 			n -= len(parts[0])
@@ -173,5 +199,5 @@ func (s *Socket) WriteAll(parts [][]byte) error {
 			parts[0] = parts[0][n:]
 		}
 	}
-	return nil
+	return parts, nil
 }

@@ -108,6 +108,9 @@ func (c *Conn) ReadFrame() (*wire.Frame, error) {
 	return f, nil
 }
 
+// BeforeWaiting has pause called once, by the reader, no later than when ReadFrame would wait. nil withdraws it.
+func (c *Conn) BeforeWaiting(pause func()) { c.socket.stream.BeforeWaiting(pause) }
+
 func (c *Conn) readSealed(frame []byte) error {
 	record, err := c.socket.take(RecordOverhead + len(frame))
 	if err != nil {
@@ -141,7 +144,8 @@ func (c *Conn) readOpaque(frame []byte) error {
 type batch struct {
 	bytes []byte // it never grows, since parts lie in it
 	parts [][]byte
-	taken int // of bytes, into parts
+	taken int      // of bytes, into parts
+	left  [][]byte // of parts, to write
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -165,13 +169,20 @@ func (b *batch) add(r *records, f *wire.Frame) {
 
 // WriteFrames writes frames in one system call. It borrows them.
 func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
+	err := c.Seal(frames)
+	if err == nil {
+		_, err = c.Flush(true)
+	}
+	return err
+}
+
+// Seal makes records of frames, which it borrows until Flush is done with them. It must not be called again before then.
+func (c *Conn) Seal(frames []*wire.Frame) error {
 	b, room := batches.Get().(*batch), 0
-	defer batches.Put(b)
 	for _, f := range frames {
 		room += RecordOverhead + f.Size()
 	}
 	*b = batch{bytes: slices.Grow(b.bytes[:0], room), parts: b.parts[:0]}
-	defer func() { clear(b.parts) }()
 	for _, f := range frames {
 		if err := c.out.advance(c); err != nil {
 			return err
@@ -179,5 +190,19 @@ func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
 		b.add(&c.out, f)
 	}
 	b.parts = append(b.parts, b.bytes[b.taken:])
-	return c.socket.stream.WriteAll(b.parts)
+	b.left, c.sealed = b.parts, b
+	return nil
+}
+
+// Flush writes what Seal has made. Unless it may wait, it writes only what the kernel has room for.
+func (c *Conn) Flush(wait bool) (done bool, err error) {
+	b := c.sealed
+	b.left, err = c.socket.stream.WriteParts(b.left, wait)
+	if len(b.left) > 0 {
+		return false, nil
+	}
+	clear(b.parts)
+	batches.Put(b)
+	c.sealed = nil
+	return true, err
 }

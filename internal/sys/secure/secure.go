@@ -88,6 +88,7 @@ type Conn struct {
 	Source netip.Addr
 
 	tls     *tls.Conn
+	sealed  *batch // nil once it has been written
 	state   tls.ConnectionState
 	socket  *socket
 	release func() // from its guard against revocation

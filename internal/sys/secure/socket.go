@@ -27,24 +27,34 @@ const (
 // stream is a rawio.Socket.
 type stream interface {
 	ReadTwo(first, second []byte) (int, error)
-	WriteAll(parts [][]byte) error
+	BeforeWaiting(pause func())
+	WriteParts(parts [][]byte, wait bool) (left [][]byte, err error)
 }
 
-// plain is a stream on any other connection.
+// plain is a stream on any other connection. Any read or write of it may wait.
 type plain struct{ io.ReadWriter }
 
 func (p plain) ReadTwo(first, _ []byte) (int, error) { return p.Read(first) }
 
-func (p plain) WriteAll(parts [][]byte) error {
+func (plain) BeforeWaiting(pause func()) {
+	if pause != nil {
+		pause()
+	}
+}
+
+func (p plain) WriteParts(parts [][]byte, wait bool) ([][]byte, error) {
+	if !wait {
+		return parts, nil
+	}
 	_, err := p.Write(slices.Concat(parts...))
-	return err
+	return nil, err
 }
 
 // socket is a connection's one read buffer, which TLS and then frames are read from.
 type socket struct {
 	// TLS writes to Conn, which any goroutine may. It writes an alert from the one that is reading.
 	net.Conn
-	// stream is faster, but allows only one writer: WriteFrames.
+	// stream is faster, but allows only one writer: Flush.
 	stream stream
 
 	buffer     []byte

@@ -22,6 +22,8 @@ const (
 	relayRound = 4 * time.Millisecond
 	// With less than leastWork in a round there is little to gather, and a lone small operation should not wait.
 	leastWork = 160 * time.Microsecond
+	// With more than mostWork a longer round saves nothing, and its bursts would hold the load below what gets another processor.
+	mostWork = time.Millisecond
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
 	nobodyRan = 3 * time.Microsecond
 )
@@ -46,6 +48,9 @@ type napper struct {
 // follow chooses the round, given the last period's load in cores, and reports whether there is one.
 func (n *napper) follow(load float64, procs int) bool {
 	round := min(n.longest, relayRound-time.Duration(haste.Swap(0)))
+	if load*float64(round) > float64(mostWork) {
+		round = time.Duration(float64(mostWork) / load)
+	}
 	// A processor that naps takes no work from another that has too much (journal/rounds.md).
 	if procs > 1 || load*float64(round) < float64(leastWork) {
 		n.round.Store(0)

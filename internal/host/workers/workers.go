@@ -8,6 +8,9 @@
 //	[choose its path]
 //	copy, hash, seal and write it     a goroutine for each relay (package lan)
 //
+// Waking a thread costs as much as a stage. So a reader that is not behind goes on to the later
+// stages itself (Pool.Turn), and whoever has queued a few frames writes them (lan.Writers).
+//
 // Slices need no order, so nothing has to put the workers' output back into one.
 package workers
 
@@ -101,10 +104,7 @@ func (p *Pool) Turn(behind bool, deliver func(now time.Time)) {
 		w = p.hire()
 		p.take(w, min(arrived, tasksEach))
 	}
-	if arrived >= crowded && p.relieve == nil {
-		p.relieve = make(chan struct{})
-	}
-	relief := p.relieve
+	relief := p.relief()
 	p.driver.Unlock()
 	p.writers.Release(behind)
 	if w != nil {
@@ -114,6 +114,18 @@ func (p *Pool) Turn(behind bool, deliver func(now time.Time)) {
 	if relief != nil {
 		<-relief
 	}
+}
+
+// relief returns a channel to wait on before reading more, or nil if there is no need.
+func (p *Pool) relief() <-chan struct{} {
+	_, arrived := p.engine.Tasks()
+	if arrived < crowded {
+		return nil
+	}
+	if p.relieve == nil {
+		p.relieve = make(chan struct{})
+	}
+	return p.relieve
 }
 
 // Stop waits for the workers to end. Nobody may be in a Turn.

@@ -39,7 +39,6 @@ type Relay struct {
 	cluster  atomic.Pointer[config.Cluster]
 	listener net.Listener
 	packets  *udp.Server
-	writers  lan.Writers
 	offers   offers
 	runs     runs
 	driver   *drive.Driver
@@ -68,7 +67,6 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 		r.listener.Close()
 		return nil, cannotBind(node, err)
 	}
-	r.packets.Writers = &r.writers
 	c := node.Cluster
 	r.cluster.Store(c)
 	r.runs = r.newRuns()
@@ -137,7 +135,7 @@ func (r *Relay) connect(ctx context.Context) {
 	pairings.Keep(ctx, r.farSites(), r.pair)
 	lan.Run(ctx, r.node, r.book, r.log, lan.Handler{
 		Choice:  &r.duty.siblings,
-		Writers: &r.writers,
+		Writers: r.packets.Writers,
 		Attach: func(id uint8, port access.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
@@ -297,7 +295,7 @@ var clientRoles = map[pki.Role]relay.Role{
 
 func (r *Relay) serveClient(conn *secure.Conn) error {
 	port := lan.NewPort(conn)
-	port.Writers = &r.writers
+	port.Writers = r.packets.Writers
 	role := clientRoles[conn.Peer.Role]
 	if conn.Purpose == secure.Watch {
 		role = relay.Watcher

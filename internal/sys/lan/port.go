@@ -27,12 +27,6 @@ const (
 	portLimit    = 24 << 20
 	processLimit = 64 << 20
 	controlLimit = 8 << 20
-
-	// A burst is the frames that have come together, up to burstBytes, which a core's cache holds, or burstFrames.
-	burstBytes  = 256 << 10
-	burstFrames = 64
-	// A reader is behind once behindAfter bursts in a row have not emptied its socket.
-	behindAfter = 4
 )
 
 var processMemory atomic.Int64
@@ -41,7 +35,7 @@ var processMemory atomic.Int64
 type Port struct {
 	// Writers and EndBurst may be set before the port is used.
 	Writers *Writers
-	// EndBurst is called after each burst of frames, and so before the reader waits. A reader that is behind should leave what it can to other goroutines.
+	// EndBurst is called after each burst of frames: see rawio.Bursts.
 	EndBurst func(behind bool)
 
 	conn   *secure.Conn
@@ -115,17 +109,10 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 func (p *Port) Run(receive func(*wire.Frame)) error {
 	defer drive.Go(context.Background(), p.write)()
 	defer p.conn.Close()
-	var bytes, frames, unbroken int
-	end := func() {
-		if frames > 0 && p.EndBurst != nil {
-			p.EndBurst(unbroken >= behindAfter)
-		}
-		bytes, frames = 0, 0
-	}
-	defer end()
-	pause := func() {
-		unbroken = 0
-		end()
+	var bursts *rawio.Bursts
+	if p.EndBurst != nil {
+		bursts = rawio.NewBursts(p.conn, p.EndBurst)
+		defer bursts.End()
 	}
 	for {
 		f, err := p.conn.ReadFrame()
@@ -137,14 +124,10 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 			// to that: after any loss, to 30 Mbit/s. A relay that had recovered would then never pass a padded checkup.
 			rawio.Acknowledge(p.conn.Socket())
 		}
-		bytes, frames = bytes+len(f.B), frames+1
+		size := len(f.B)
 		receive(f)
-		if bytes >= burstBytes || frames == burstFrames {
-			unbroken++
-			end()
-		}
-		if p.EndBurst != nil {
-			p.conn.BeforeWaiting(pause)
+		if bursts != nil {
+			bursts.Add(size)
 		}
 	}
 }

@@ -36,7 +36,8 @@ func TestTheRoundFollowsTheLoadAndTheMostPressingWork(t *testing.T) {
 		{"and is then forgotten", 0.05, 1, nil, relayRound},
 		{"a short round would gather nothing", 0.1, 1, []time.Duration{ms / 2}, 0},
 		{"work that cannot wait", 0.7, 1, []time.Duration{0}, 0},
-		{"work that can wait long", 0.5, 1, []time.Duration{time.Second}, relayRound},
+		{"a long round would hold too much", 0.5, 1, nil, 2 * ms},
+		{"work that can wait long", 0.2, 1, []time.Duration{time.Second}, relayRound},
 		{"two processors", 1, 2, nil, 0},
 	} {
 		naps := &napper{longest: relayRound}

@@ -120,7 +120,7 @@ func (c *call) result(name string, err error) (int, error) {
 	return c.n, nil
 }
 
-// BeforeWaiting has the reader call pause, once, when it has read all that has come. pause may write, or close the connection. nil withdraws it.
+// BeforeWaiting has the reader call pause, once, when it has read all that has come. pause may write, or close the connection.
 func (s *Socket) BeforeWaiting(pause func()) { s.pause = pause }
 
 func (s *Socket) read() (int, error) {

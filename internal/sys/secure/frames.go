@@ -108,7 +108,7 @@ func (c *Conn) ReadFrame() (*wire.Frame, error) {
 	return f, nil
 }
 
-// BeforeWaiting has pause called once, by the reader, no later than when ReadFrame would wait. nil withdraws it.
+// BeforeWaiting has pause called once, by the reader, no later than when ReadFrame would wait.
 func (c *Conn) BeforeWaiting(pause func()) { c.socket.stream.BeforeWaiting(pause) }
 
 func (c *Conn) readSealed(frame []byte) error {

@@ -36,11 +36,7 @@ type plain struct{ io.ReadWriter }
 
 func (p plain) ReadTwo(first, _ []byte) (int, error) { return p.Read(first) }
 
-func (plain) BeforeWaiting(pause func()) {
-	if pause != nil {
-		pause()
-	}
-}
+func (plain) BeforeWaiting(pause func()) { pause() }
 
 func (p plain) WriteParts(parts [][]byte, wait bool) ([][]byte, error) {
 	if !wait {

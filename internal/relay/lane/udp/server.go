@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/lan"
 	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -19,8 +20,8 @@ import (
 
 // Server receives all of a relay's incoming lanes, on one port.
 type Server struct {
-	// Writers, which may be set before Run, is held while a burst of packets is delivered.
-	Writers Writers
+	// Writers is for the ports that frames are delivered to. It is held during each burst of packets.
+	Writers *lan.Writers
 
 	conns    []*net.UDPConn
 	rejected atomic.Uint64
@@ -28,20 +29,6 @@ type Server struct {
 	mu    sync.RWMutex
 	lanes map[uint32]*incoming
 }
-
-// Writers is a *lan.Writers.
-type Writers interface {
-	Hold()
-	Release(busy bool)
-}
-
-const (
-	// A burst is the reads that have come together, up to burstBytes, which a core's cache holds, or burstReads.
-	burstBytes = 384 << 10
-	burstReads = 32
-	// A reader is behind once behindAfter bursts in a row have not emptied its socket.
-	behindAfter = 4
-)
 
 type incoming struct {
 	mu       sync.Mutex // before the lock of whatever it delivers to
@@ -51,7 +38,7 @@ type incoming struct {
 
 // Listen binds a port. The caller must then call Run.
 func Listen(addr string) (*Server, error) {
-	s := &Server{lanes: make(map[uint32]*incoming)}
+	s := &Server{Writers: new(lan.Writers), lanes: make(map[uint32]*incoming)}
 	// The kernel deals lanes to sockets, so that they are opened in parallel.
 	for range min(runtime.NumCPU(), maxSockets) {
 		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
@@ -126,18 +113,8 @@ func (s *Server) read(conn *net.UDPConn) {
 	var from rawio.Peer
 	small, dropped := cramped(conn), uint32(0)
 	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
-	var burst struct{ reads, bytes, unbroken int }
-	end := func() {
-		if burst.reads > 0 && s.Writers != nil {
-			s.Writers.Release(burst.unbroken >= behindAfter)
-		}
-		burst.reads, burst.bytes = 0, 0
-	}
-	defer end()
-	pause := func() {
-		burst.unbroken = 0
-		end()
-	}
+	bursts := rawio.NewBursts(socket, s.Writers.Release)
+	defer bursts.End()
 	for reads := 0; ; reads++ {
 		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
@@ -151,10 +128,9 @@ func (s *Server) read(conn *net.UDPConn) {
 			dropped = overflows(conn)
 			limit.NoteSlowing(limit.SmallBuffers)
 		}
-		if burst.reads == 0 && s.Writers != nil {
+		if !bursts.Open() {
 			s.Writers.Hold()
 		}
-		burst.reads, burst.bytes = burst.reads+1, burst.bytes+n
 		if err == nil {
 			now := time.Now()
 			size, stamp, reply := describe(control[:controlSize], n, now)
@@ -162,11 +138,7 @@ func (s *Server) read(conn *net.UDPConn) {
 				_, _ = socket.WriteMessage(due, reply, &from) // the next acknowledgement repeats this one
 			}
 		}
-		if burst.bytes >= burstBytes || burst.reads == burstReads {
-			burst.unbroken++
-			end()
-		}
-		socket.BeforeWaiting(pause)
+		bursts.Add(n)
 	}
 }
 

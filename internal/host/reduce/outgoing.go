@@ -32,6 +32,9 @@ type outgoing struct {
 	head    [headSize + codec.MaxHead]byte
 	size    int // of its chunk
 	work    int // that it counts for in the step's unheard
+
+	handed, own bool // it is this member's input: for its adder, or for its parent. See handing.go
+	after       int  // the bytes of the second kind that go before one of the first
 }
 
 // send sends m to a rank of its group.
@@ -43,15 +46,25 @@ func (a *Attempt) send(now time.Time, rank int, m Message, how transport.Message
 func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, how transport.Message) *outgoing {
 	out := &outgoing{Message: how, attempt: a}
 	a.unacked[out], m.Job, m.overloaded = true, a.job.id, a.job.saysOverloaded(now)
-	out.To, out.Type, out.Owner = a.job.placement.Host(m.Group, rank), transport.TypeCollective, out
+	out.To, out.Type, out.Owner = a.job.sibling(m.Group, rank, m.adder), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
 		out.Topic, out.Flow, out.Edges = m.topic(), m.Job, a.job.scheduler
 	}
-	head := m.AppendHead(out.head[:0])
+	head := append(m.AppendHead(out.head[:0]), m.brief...)
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)
 	a.owner.Sent(out.size)
-	a.job.host.sender.Send(now, &out.Message)
+	out.handed, out.own = m.Kind == kindInput, m.Kind == kindPartial && m.ranks.Len() == 1
+	if out.own {
+		a.handing.queued += out.size
+	}
+	if out.handed {
+		out.after = a.handing.queued
+		a.handing.waiting.Push(out)
+		a.handOn(now)
+	} else {
+		a.job.host.sender.Send(now, &out.Message)
+	}
 	return out
 }
 
@@ -81,6 +94,9 @@ func (a *Attempt) sendChunk(now time.Time, rank int, m Message, p *parcel, how t
 
 // backlog returns the count of unsent bytes for a site and a mode.
 func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
+	if site == a.job.host.sender.Self().Site {
+		return &a.inside
+	}
 	if mode == transport.Planned && a.job.host.sender.Multipath() {
 		return &a.unsent.To[site].Routed
 	}
@@ -88,11 +104,15 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 }
 
 // Sending implements transport.Owner.
-func (out *outgoing) Sending(time.Time) {
+func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = a.atTail()
 		a.job.chunks++
+	}
+	if a := out.attempt; out.own {
+		a.handing.left += out.size
+		a.handOn(now)
 	}
 }
 
@@ -104,6 +124,10 @@ func (out *outgoing) Acked(now time.Time) {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}
 	out.release()
+	if out.handed {
+		a.handing.unacked -= out.size
+		a.handOn(now)
+	}
 }
 
 func (out *outgoing) release() {

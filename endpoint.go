@@ -230,13 +230,18 @@ func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
 // takeBurst acts on what a relay has sent, in one turn of the lock. It returns late if the workers have fallen behind.
 func (e *Endpoint) takeBurst(relay uint8, behind bool) {
 	frames := e.bursts[relay]
-	e.workers.Turn(behind, func(now time.Time) {
+	var turn workers.Turn
+	e.writers.Hold()
+	e.driver.Do(func(now time.Time) {
 		for _, f := range frames {
 			e.core.FromRelay(now, relay, f)
 		}
+		turn = e.workers.Turn(behind)
 	})
+	e.writers.Release(behind)
 	clear(frames)
 	e.bursts[relay] = frames[:0]
+	turn.Take()
 }
 
 // Addr returns the endpoint's own address, with no port.

@@ -17,7 +17,10 @@ import (
 
 func (e *Endpoint) SetNode(node *config.Node, log *slog.Logger) { e.node, e.log = node, log }
 
-func (e *Endpoint) Receive(relay uint8, f *wire.Frame) { e.receive(relay, f) }
+func (e *Endpoint) Receive(relay uint8, f *wire.Frame) {
+	e.receive(relay, f)
+	e.takeBurst(relay, false)
+}
 
 func (e *Endpoint) Await(try func(time.Time) bool) error {
 	return e.await(e.closed, new(broadcast), try)

@@ -17,7 +17,6 @@ package workers
 import (
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -92,27 +91,31 @@ func (p *Pool) hire() *worker {
 	return w
 }
 
-// Turn calls deliver with the driver locked, for a reader. Unless that is behind, it then does the first tasks itself,
-// while their chunks are in its core's cache. It returns late if the workers have fallen behind.
-func (p *Pool) Turn(behind bool, deliver func(now time.Time)) {
+// Turn is what a reader has to do before it reads more.
+type Turn struct {
+	pool   *Pool
+	worker *worker // nil if it has no tasks
+	relief <-chan struct{}
+}
+
+// Turn gives a reader that is not behind the first tasks, whose chunks are in its core's cache. It needs the driver locked.
+func (p *Pool) Turn(behind bool) Turn {
 	var w *worker
-	p.writers.Hold()
-	now := p.driver.Lock()
-	deliver(now)
-	_, arrived := p.engine.Tasks()
-	if arrived > 0 && !behind && len(p.idle) > 0 {
+	if _, arrived := p.engine.Tasks(); arrived > 0 && !behind && len(p.idle) > 0 {
 		w = p.hire()
 		p.take(w, min(arrived, tasksEach))
 	}
-	relief := p.relief()
-	p.driver.Unlock()
-	p.writers.Release(behind)
-	if w != nil {
-		w.run()
-		p.exchange(w, 0)
+	return Turn{p, w, p.relief()}
+}
+
+// Take must be called, with the driver unlocked. It returns late if the workers have fallen behind.
+func (t Turn) Take() {
+	if t.worker != nil {
+		t.worker.run()
+		t.pool.exchange(t.worker, 0)
 	}
-	if relief != nil {
-		<-relief
+	if t.relief != nil {
+		<-t.relief
 	}
 }
 

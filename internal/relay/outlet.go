@@ -143,6 +143,9 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	case !o.affords(now, f):
 		f.Release()
 	default:
+		if class != wire.Control && o.memory[class] > maxQueued/8 { // credit counts only bytes
+			f.Trim()
+		}
 		o.queues[class].Push(entry{f, c, now})
 		o.count(f, 1)
 		fw.tickBy(now.Add(busyTick))

@@ -95,3 +95,21 @@ func TestSmallChunksOfStreamsGetTheirShareBesideCollectives(t *testing.T) {
 		t.Errorf("%d bytes of collectives went for each of streams", ratio)
 	}
 }
+
+// A slice of zeros compresses to next to nothing.
+func TestAllThatCreditAllowsFitsTheQueueOfAFastLane(t *testing.T) {
+	for _, size := range []int{100, 700, 1100, 1500, 2100, 15 << 10, 45 << 10} {
+		r := newRig(t)
+		o := r.Outlet(2)
+		o.pace.Capacity = 100e9 / 8
+		for number := uint64(1); o.queued < access.Window(wire.LaneStatus{Rate: o.Capacity()}); number++ {
+			r.FromClient(r.now, r.clients[Host], wire.Clear(wire.Header{Class: wire.Collective, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: number, Payload: chunkData[:size]}))
+			if r.ports[Host].got[wire.KindBounce] > 0 {
+				t.Fatalf("chunks of %d bytes overflow it, at %d bytes", size, o.queued)
+			}
+		}
+		if p, err := wire.Open(o.queues[wire.Collective].At(o.queues[wire.Collective].Len() - 1).frame); err != nil || len(p.Payload) != size {
+			t.Errorf("the last chunk has %d bytes of %d: %v", len(p.Payload), size, err)
+		}
+	}
+}

@@ -163,6 +163,14 @@ func (f *Frame) Clone() *Frame {
 	return c
 }
 
+// Trim moves a frame that leaves much of the smallest buffer empty to one of its own size, which is not pooled.
+func (f *Frame) Trim() {
+	const padding = 8 // it has two shards at most
+	if 3*len(f.B) < 2*SmallFrame {
+		f.B = append(make([]byte, 0, len(f.B)+padding), f.B...)
+	}
+}
+
 // Header is what a sender puts in front of a frame's body.
 type Header struct {
 	Kind         Kind

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The kernel counts processors' time in hundredths of a second, so more readings than this would add little.
-	busyPeriod = 100 * time.Millisecond
+	// A reading costs as much as forwarding several chunks: at ten a second, 3% of a light relay's CPU.
+	busyPeriod = 250 * time.Millisecond
 	idlePeriod = 2 * time.Second
 )
 

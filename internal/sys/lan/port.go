@@ -4,7 +4,6 @@ package lan
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,7 +142,6 @@ func (p *Port) write(ctx context.Context) {
 		}
 		select {
 		case <-p.wake:
-			runtime.Gosched() // on one processor, whatever else is ready may have more for the same write
 		case <-ctx.Done():
 			open = false
 		}

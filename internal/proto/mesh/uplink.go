@@ -47,10 +47,20 @@ func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
 	const lateOneIn = 8 // of many links, a few have no fresh news
 	const quietOneIn = 4
 	queues, met := make([]time.Duration, 0, MaxSites), make([]time.Duration, 0, MaxSites)
+	firsts := make([]Pair, 0, MaxSites)
+	ties := slices.ContainsFunc(t, func(r Row) bool { return len(r.Ties) > 0 })
 	for far := range Site(len(t)) {
 		if from, to := ends(far); t.Up(from, to) {
 			l := &t[from].Links[to]
-			load.Rate, load.Capacity = load.Rate+l.Rate, load.Capacity+l.Capacity
+			load.Rate += l.Rate
+			if ties { // the links of one haul count as one
+				first := t.FirstOf(Pair{from, to})
+				if slices.Contains(firsts, first) {
+					continue
+				}
+				firsts = append(firsts, first)
+			}
+			load.Capacity += l.Capacity
 			if !l.Shared() {
 				queues = append(queues, time.Duration(l.QueueMs)*time.Millisecond)
 			}

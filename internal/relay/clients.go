@@ -200,7 +200,7 @@ func (fw *Forwarder) tell(now time.Time, c *Client) {
 	}
 	for to, o := range fw.outlets {
 		fw.status[to] = o.status()
-		fw.status[to].Released = c.accounts[to].released
+		fw.status[to].Released, fw.status[to].Queued = c.accounts[to].released, uint32(c.accounts[to].queued)
 		c.accounts[to].untold = 0
 	}
 	c.told, c.owed = now, !send(c, fw.status.Frame())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -112,7 +113,11 @@ func (a *Attempt) assign(now time.Time) {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
-			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
+			ahead := access.F("ha", hostsAhead)
+			if c.straggles {
+				ahead = access.F("sa", hostsAhead)
+			}
+			pace = min(pace, max(ahead*c.pace, firstWindow*pace))
 		}
 		onLinks := pace * (2*latency + lookahead).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
@@ -147,17 +152,16 @@ func (a *Attempt) assign(now time.Time) {
 // That costs about 2% of a step, so it is done only in a job's first large one, and for a while after any host has lagged.
 func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
 	if a.surged.IsZero() {
-		if len(a.job.sites) <= 2 || a.job.calmSteps >= calmAfter || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+		if access.X("noslow") || len(a.job.sites) <= 2 || a.waiting[0].spec.Kind != AllReduce || (a.job.calmSteps >= calmAfter && !access.X("always")) || float64(a.job.travelling(a.missing)) <= firstWindow*window {
 			return 1
 		}
 		a.surged = now
 	}
-	opened := (now.Sub(a.surged) - leastSpan - latency/2).Seconds() / openTime.Seconds()
-	if opened >= 1 {
+	if a.opened = a.opened || a.allTried(a.waiting[0].name.Group) || now.Sub(a.surged) >= latency+lookahead; a.opened {
 		return 1
 	}
 	a.job.host.sender.TickBy(now.Add(meterEvery))
-	return firstWindow + (1-firstWindow)*max(opened, 0)
+	return access.F("fw", firstWindow)
 }
 
 // deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at

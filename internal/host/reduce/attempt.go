@@ -52,14 +52,17 @@ type Attempt struct {
 	large        bool // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
-	reviewing    int  // tasks that read results
-	lagged       bool // some host of the job's sites has
+	reviewing    int       // tasks that read results
+	lagged       bool      // some host of the job's sites has
+	firstSent    time.Time // a chunk
+	tried        bool      // see trialTime
 	told         telling
 
 	// At a leader.
 	loads      loads
 	offered    loads     // the same, of the next step's openings
 	surged     time.Time // when it first had more to assign than its first window
+	opened     bool      // and it may since use the whole
 	waiting    []*Op     // with slices that have no trees yet
 	unready    []*Op     // that some member may not have begun
 	ring       []int     // its order, once chosen

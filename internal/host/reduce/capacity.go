@@ -17,6 +17,8 @@ import (
 const (
 	// retell is the change in a capacity that is worth a message.
 	retell = 1.04
+	// A host has been tried by the first sample trialTime after its first chunk of a step. An earlier one has then seen what was waiting.
+	trialTime = 3 * meterEvery / 2
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
 	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
@@ -27,10 +29,11 @@ const (
 
 // capacity is what a host has last said of its own.
 type capacity struct {
-	rate         float64
-	limited      bool // or else it can carry at least that
-	view, serial uint64
-	heard        time.Time
+	rate               float64
+	limited            bool // or else it can carry at least that
+	tried              bool // it has kept up with the beginning of that step
+	view, step, serial uint64
+	heard              time.Time
 }
 
 // telling is what an attempt has said of its host's capacity, and to whom.
@@ -42,15 +45,15 @@ type telling struct {
 
 // behind reports whether chunks are waiting for this host: for its workers, at its ports, or at its relays.
 // Relays that are full make the last two wait as well. That is for the plan to mend, and only a far longer wait than theirs counts.
-func (h *Host) behind(now time.Time) (behind, byRelays bool) {
-	if h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait {
+func (h *Host) behind(now time.Time, ports access.Sample) (behind, byRelays bool) {
+	if ports.Reading > 0 || (h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait) {
 		return true, false
 	}
 	self, notable := h.sender.Self(), access.NotableWait
 	for _, relay := range h.access.Table[self.Site].Loads {
 		notable = max(notable, queuesAhead*relay.Queue)
 	}
-	wait := max(h.access.Backlog(), h.access.Table.Lag(self).Wait)
+	wait := max(ports.Sending, h.access.Table.Lag(self).Wait)
 	return wait >= notable, wait > 0 && wait < notable
 }
 
@@ -66,11 +69,13 @@ func (a *Attempt) followCapacity(now time.Time) {
 		return
 	}
 	if now.Sub(m.sampled) >= meterEvery {
-		behind, byRelays := j.host.behind(now)
+		ports := j.host.access.Sample(now)
+		behind, byRelays := j.host.behind(now, ports)
 		if byRelays { // which shows in the table only after the wait does
 			m.doubt()
 		}
-		m.sample(now, j.host.access.TakeCarried(), behind)
+		m.sample(now, ports.Carried, behind)
+		a.tried = a.tried || (a.large && !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}
@@ -80,15 +85,17 @@ func (a *Attempt) followCapacity(now time.Time) {
 		j.limitSeen = now
 		a.tell(now, capacity{rate: m.capacity, limited: true})
 	case now.Sub(j.limitSeen) < capacityLife:
-		a.tell(now, capacity{rate: m.peak * jump})
+		a.tell(now, capacity{rate: m.peak * jump, tried: a.tried})
+	case a.tried:
+		a.tell(now, capacity{tried: true})
 	}
 }
 
 // tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.
 func (a *Attempt) tell(now time.Time, own capacity) {
 	j, t, self := a.job, &a.told, a.job.host.sender.Self()
-	if t.hosts == nil || own.limited != t.limited || own.rate > t.rate*retell || own.rate < t.rate/retell {
-		own.serial, own.heard = j.capacities[self].serial+1, now
+	if t.hosts == nil || own.limited != t.limited || own.tried != t.tried || own.rate > t.rate*retell || own.rate < t.rate/retell {
+		own.view, own.step, own.serial, own.heard = a.view, a.step, j.capacities[self].serial+1, now
 		j.capacities[self], *t = own, telling{capacity: own, hosts: map[mesh.Host]bool{}}
 	}
 	for ; t.ops < len(a.ops); t.ops++ {
@@ -97,10 +104,10 @@ func (a *Attempt) tell(now time.Time, own capacity) {
 			continue
 		}
 		for rank := range j.sites {
-			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && !t.hosts[h] {
+			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && (rank == 0 || t.rate > 0) && !t.hosts[h] {
 				t.hosts[h] = true
 				m := o.message(kindCapacity, 0)
-				m.Body = wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited)
+				m.Body = wire.AppendBool(wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited), t.tried)
 				a.send(now, rank, m, transport.Message{Class: wire.Control})
 			}
 		}
@@ -110,7 +117,7 @@ func (a *Attempt) tell(now time.Time, own capacity) {
 // hearCapacity reports whether a message is sound. It takes it whether or not its operation has begun here.
 func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	r := wire.NewReader(m.Body)
-	said := capacity{view: m.View, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), heard: now}
+	said := capacity{view: m.View, step: m.Step, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), tried: r.Bool(), heard: now}
 	if r.Err() != nil {
 		return false
 	}
@@ -119,6 +126,17 @@ func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	}
 	if said.limited {
 		j.limitSeen = now
+	}
+	return true
+}
+
+// tried reports whether every host of a group has said how it is doing in this attempt, or is known to have met its limit.
+func (a *Attempt) allTried(group uint32) bool {
+	j := a.job
+	for rank := range j.sites {
+		if known := j.capacities[j.placement.Host(group, rank)]; !known.limited && !(known.tried && known.view == a.view && known.step == a.step) {
+			return false
+		}
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/schedule"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -101,7 +102,7 @@ type fitter struct {
 func (a *Attempt) fitter(now time.Time, group uint32, l *loads) *fitter {
 	j := a.job
 	f := &fitter{column: a.column(now, group), groupLoads: l.of(j, group), table: j.scheduler.Table(now), members: j.sites, starsUp: j.cfg.Reproducible}
-	f.fromStar = f.straggles && f.pace < starPace*f.linkPace
+	f.fromStar = (f.straggles || access.X("stars")) && f.pace < starPace*f.linkPace
 	return f
 }
 

@@ -96,7 +96,7 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 	elapsed = min(elapsed, settleTime)
 	if behind {
-		m.measure(now, elapsed)
+		m.measure(now, elapsed, float64(left)/elapsed.Seconds())
 	} else {
 		m.grow(now, elapsed)
 	}
@@ -109,13 +109,13 @@ func (m *meter) doubt() {
 	}
 }
 
-func (m *meter) measure(now time.Time, elapsed time.Duration) {
+func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
 	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)
 		out, _ := m.out.since(m.behind)
-		m.measured = float64(max(in, out)+wire.ChunkSize) / now.Sub(m.behind).Seconds()
+		m.measured = max(float64(max(in, out)+wire.ChunkSize)/now.Sub(m.behind).Seconds(), leaving)
 	case rate == 0:
 		return
 	case m.age < settleTime:

@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -88,11 +89,12 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 }
 
 // Sending implements transport.Owner.
-func (out *outgoing) Sending(time.Time) {
+func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = a.atTail()
 		a.job.chunks++
+		a.firstSent = cmp.Or(a.firstSent, now)
 	}
 }
 

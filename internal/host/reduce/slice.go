@@ -8,6 +8,7 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -258,6 +259,12 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
 			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
+			if c := a.column(now, o.name.Group); !access.X("noearly") && c.straggles && onward[rank]&c.full(leafLoad) != 0 {
+				yield -= spreadLater
+			}
+			if c := a.column(now, o.name.Group); access.X("term") && c.limited != 0 && !c.straggles && onward[rank].Len() > 1 {
+				yield -= spreadLater
+			}
 			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)

@@ -50,12 +50,12 @@ func (m *Message) controlKind() int {
 	return notice
 }
 
-func (t *Transport) controlOf(m *Message) (*controlWindow, *controlQueue) {
-	return &t.outboxes[m.To.Site].control[m.controlKind()], &m.peer.control[m.controlKind()]
+func (o *outbox) controlOf(m *Message) (*controlWindow, *controlQueue) {
+	return &o.control[m.controlKind()], &m.peer.control[m.controlKind()]
 }
 
-func (t *Transport) addControl(m *Message) {
-	w, own := t.controlOf(m)
+func (o *outbox) addControl(m *Message) {
+	w, own := o.controlOf(m)
 	own.add(m)
 	if !own.listed {
 		own.listed, w.users = true, append(w.users, own)
@@ -63,8 +63,8 @@ func (t *Transport) addControl(m *Message) {
 }
 
 // countControl adds to the messages in flight.
-func (t *Transport) countControl(m *Message, count int) {
-	w, own := t.controlOf(m)
+func (o *outbox) countControl(m *Message, count int) {
+	w, own := o.controlOf(m)
 	w.inFlight += count
 	own.inFlight += count
 }
@@ -87,8 +87,8 @@ func (t *Transport) serveControl(now time.Time, o *outbox) (moved bool) {
 }
 
 // controlFull reports whether a control message has no room in its window, along a site's shortest path.
-func (t *Transport) controlFull(p *ways.Path, m *Message) bool {
+func (o *outbox) controlFull(p *ways.Path, m *Message) bool {
 	size := max(int(min(p.Capacity, p.Back)*(p.RTT+controlWait).Seconds()/controlCost[m.controlKind()]), leastControl)
-	w, own := t.controlOf(m)
+	w, own := o.controlOf(m)
 	return w.inFlight >= size && own.inFlight*len(w.users) >= size
 }

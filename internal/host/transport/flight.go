@@ -91,9 +91,9 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 	f := &flight{message: m, Way: w, sent: now, paced: paced, jammed: p.Jammed(), shunned: p.Shuns(relay), lost: m.peer.ways.IsLost(w)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	if m.Class != wire.Control {
-		m.peer.inFlight += m.size
+		m.peer.window.inFlight += m.size
 	} else {
-		t.countControl(m, 1)
+		t.outboxes[m.To.Site].countControl(m, 1)
 	}
 	packet := wire.Packet{From: t.incarnation, To: m.peer.Incarnation(), Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
@@ -121,9 +121,9 @@ func (t *Transport) land(f *flight) bool {
 	f.landed, t.dirty = true, true
 	if f.message.Class != wire.Control {
 		f.Path.Land(f.message.size)
-		f.message.peer.inFlight -= f.message.size
+		f.message.peer.window.inFlight -= f.message.size
 	} else {
-		t.countControl(f.message, -1)
+		t.outboxes[f.message.To.Site].countControl(f.message, -1)
 	}
 	return true
 }
@@ -165,7 +165,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		if f.paced {
 			f.Path.AdjustPace(now, m.Class, f.sent, wait)
 		}
-		t.widen(now, p, m.size)
+		p.window.widen(now, t.Access.Table.Lag(p.Host).Wait, m.size)
 		t.accepted(now, m)
 	}
 	for range echoes { // these are late, and say nothing of the round trip

@@ -5,42 +5,51 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
+	"github.com/braid-net/braid/internal/proto/access"
 )
 
 // Credit and windows say nothing of the way from the last relay to its host. Once chunks wait there for mostLag, more would only
-// lengthen that queue, or cross the link to be bounced. So such a peer gets the least window, which binds even hurried chunks.
-// That grows only by what the peer takes. Were it lifted at once, a second of the link's rate would be queued again before the table showed it.
+// lengthen that queue, or cross the link to be bounced. So such a peer may have in flight only what it has taken in that time, which binds even hurried
+// chunks. That grows only by what the peer takes. Were it lifted at once, a second of the link's rate would be queued again before the table showed it.
 const (
-	mostLag = time.Second
+	mostLag = 2 * time.Second
 	// A peer that has kept up for lagLife has no window.
 	lagLife = time.Minute
 )
 
 // lagWindow is a peer's. The zero value holds nothing back.
 type lagWindow struct {
-	bytes int
-	until time.Time
+	bytes    int
+	until    time.Time
+	inFlight int     // bytes of chunks
+	taken    float64 // bytes, in about the mostLag before takenAt
+	takenAt  time.Time
 }
 
-// roomAt returns how many more bytes of chunks a peer may have in flight.
-func (t *Transport) roomAt(now time.Time, p *peer) int {
-	if t.Access.Table.Lag(p.Host).Wait >= mostLag {
-		p.window = lagWindow{ways.MinWindow, now.Add(lagLife)}
+func (w *lagWindow) lately(now time.Time) float64 {
+	return w.taken * math.Exp(-now.Sub(w.takenAt).Seconds()/mostLag.Seconds())
+}
+
+// room returns how many more bytes of chunks may be in flight to a peer that lags by so much.
+func (w *lagWindow) room(now time.Time, lag time.Duration) int {
+	if lag >= mostLag && !access.X("nolag") {
+		w.bytes, w.until = max(int(w.lately(now)), ways.MinWindow), now.Add(lagLife)
 	}
-	if !now.Before(p.window.until) {
+	if !now.Before(w.until) {
 		return math.MaxInt
 	}
-	return p.window.bytes - p.inFlight
+	return w.bytes - w.inFlight
 }
 
-// widen hears that a peer has taken a chunk.
-func (t *Transport) widen(now time.Time, p *peer, size int) {
+// widen hears that the peer has taken a message.
+func (w *lagWindow) widen(now time.Time, lag time.Duration, size int) {
+	w.taken, w.takenAt = w.lately(now)+float64(size), now
 	switch {
-	case !now.Before(p.window.until):
-	case t.Access.Table.Lag(p.Host).Wait < mostLag/2:
-		p.window.bytes += size
+	case !now.Before(w.until):
+	case lag < mostLag/4:
+		w.bytes += size
 	default:
-		p.window.until = now.Add(lagLife)
+		w.until = now.Add(lagLife)
 	}
 }
 
@@ -49,7 +58,7 @@ func (t *Transport) releaseHeld(now time.Time, p *peer) {
 	if p.held.Len() == 0 {
 		return
 	}
-	for room := t.roomAt(now, p); p.held.Len() > 0 && room > 0; {
+	for room := p.window.room(now, t.Access.Table.Lag(p.Host).Wait); p.held.Len() > 0 && room > 0; {
 		m := p.held.inTurn()
 		room -= m.size
 		t.enqueue(now, m)

@@ -19,7 +19,6 @@ type peer struct {
 	attended bool
 	parked   queue // until it is ready
 	held     queue // while its window is full: see lag.go
-	inFlight int   // bytes of chunks
 	window   lagWindow
 	control  [controlKinds]controlQueue
 	acks     acks

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -25,13 +27,20 @@ type outbox struct {
 	yield   yield
 	control [controlKinds]controlWindow
 	served  uint64 // the transport's count of chunks, at this one's last
+	first   int64  // see inTurn
 }
 
-// inTurn returns the outboxes, first the one that has gone longest without sending a chunk.
-// Those whose paths begin with the same link share its credit, and the first served takes what there is.
+// inTurn returns the outboxes in the order in which they take what room there is: in the host's ports, and in the credit of a link
+// that begins several paths. That is by their oldest slices, which others wait for, and otherwise by how long they have gone without sending a chunk.
 func (t *Transport) inTurn() []*outbox {
 	t.order = append(t.order, t.outboxes[len(t.order):]...)
-	slices.SortStableFunc(t.order, func(a, b *outbox) int { return cmp.Compare(a.served, b.served) })
+	for _, o := range t.order {
+		o.first = math.MinInt64
+		if q := &o.queues[wire.Collective][Edge]; q.Len() > 0 && t.chunks-o.served < uint64(mostOvertaking*len(t.order)) && !access.X("noorder") {
+			o.first = q.messages[0].Priority
+		}
+	}
+	slices.SortStableFunc(t.order, func(a, b *outbox) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.served, b.served)) })
 	return t.order
 }
 
@@ -47,7 +56,7 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
 	case m.Class == wire.Control:
-		t.addControl(m)
+		t.outboxes[m.To.Site].addControl(m)
 		t.dirty = true
 	default:
 		t.outboxes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)

@@ -41,7 +41,7 @@ func (t *Transport) throttle(now time.Time, o *outbox, q *queue) (ways.Way, Hold
 	if !m.peer.Ready() {
 		return ways.Way{}, HeldForPeer
 	}
-	if m.Class != wire.Control && t.roomAt(now, m.peer) <= 0 {
+	if m.Class != wire.Control && m.peer.window.room(now, t.Access.Table.Lag(m.To).Wait) <= 0 {
 		return ways.Way{}, HeldForLag
 	}
 	r := t.atlas.Route(now, o.to)
@@ -56,7 +56,7 @@ func (t *Transport) throttle(now time.Time, o *outbox, q *queue) (ways.Way, Hold
 			return w, HeldForForeground
 		}
 		w = t.chooseBackground(now, due, o, r, q)
-	case m.Class == wire.Control && t.controlFull(r.Shortest, m):
+	case m.Class == wire.Control && o.controlFull(r.Shortest, m):
 		return w, HeldForControl
 	default:
 		w = t.choose(now, r, q)

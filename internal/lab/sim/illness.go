@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/weather"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -198,10 +199,28 @@ func (p *pipe) TakeLosses() (delivered, resent int) {
 	return delivered, resent
 }
 
-// TakeCarried implements access.Gauged.
-func (p *pipe) TakeCarried() (bytes int) {
-	bytes, p.carried = p.carried, 0
+// Progress implements access.Gauged.
+func (p *pipe) Progress() (progress access.Progress) {
+	progress.Out = access.Passage{Passed: uint64(p.carried + p.unread()), Waiting: p.bytes - p.unread()}
+	if p.back != nil {
+		progress.In = access.Passage{Passed: uint64(p.back.carried), Waiting: p.back.unread()}
+	}
+	return progress
+}
+
+// unread returns the bytes that the far machine's kernel has, and its process has not.
+func (p *pipe) unread() (bytes int) {
+	for i := p.stalled; i < p.frames.Len() && p.frames.At(i).since <= p.from.world.now; i++ {
+		bytes += len(p.frames.At(i).frame.B)
+	}
 	return bytes
+}
+
+// Full implements access.Gauged.
+func (p *pipe) Full(class wire.Class) bool {
+	const fullTime = 20 * time.Millisecond
+	q := &p.waiting[class]
+	return q.Len() > 0 && p.cardWait*time.Duration(q.Len()) >= fullTime
 }
 
 // Backlog implements access.Gauged.

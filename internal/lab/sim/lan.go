@@ -29,7 +29,7 @@ const (
 type pipe struct {
 	from, to *process
 	receive  func(*wire.Frame)
-	frames   fifo.Queue[*wire.Frame]
+	frames   fifo.Queue[waitingFrame] // since they reached the far machine, or will
 	bytes    int
 	free     time.Duration
 	stalled  int // frames that have found the LAN cut
@@ -41,8 +41,9 @@ type pipe struct {
 	bulksTurn         bool
 	inCards           int // bytes
 	cardWait          time.Duration
-	delivered, resent int // packets
-	carried           int // bytes
+	delivered, resent int   // packets
+	carried           int   // bytes
+	back              *pipe // the other direction, at a client
 }
 
 func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
@@ -78,9 +79,9 @@ func (p *pipe) Send(f *wire.Frame) bool {
 
 func (p *pipe) transmit(f *wire.Frame, wait time.Duration) {
 	w := p.from.world
-	p.frames.Push(f)
 	wait += p.lateness(len(f.B))
 	p.free = max(p.free, w.now+wait) + seconds(float64(len(f.B))/lanRate)
+	p.frames.Push(waitingFrame{f, p.free + lanDelay})
 	p.to.after(p.free-w.now+lanDelay, p.arrive)
 }
 
@@ -91,7 +92,7 @@ func (p *pipe) release() {
 		return
 	}
 	for ; p.stalled > 0; p.stalled-- {
-		f := p.frames.Pop()
+		f := p.frames.Pop().frame
 		p.bytes -= len(f.B)
 		if p.closed {
 			f.Release()
@@ -174,6 +175,7 @@ func (a *attachment) serve(far *process) {
 		a.receive(id, f)
 	})
 	far.after(0, func() { client = core.Attach(far.now(), clientRoles[a.role], uint16(a.id), down) })
+	up.back = down
 	a.attach(id, up)
 
 	// The relay reads what was carried before it learns of the end.

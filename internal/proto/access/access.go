@@ -37,23 +37,18 @@ type Port interface {
 	Send(f *wire.Frame) bool
 }
 
-// Window returns the bytes of one class that one client may have queued at a
-// lane. A client with nothing queued may always send one chunk.
-func Window(l wire.LaneStatus) int {
-	return int(min(l.Rate*QueueTime.Seconds(), maxQueue)) / max(int(l.Senders), 1)
-}
-
 // Relay is one relay as its client sees it.
 type Relay struct {
-	ID     uint8
-	port   Port // nil while not connected
-	alive  bool
-	heard  time.Time
-	asked  time.Time // of the oldest frame sent since heard; zero if none
-	homed  time.Time // when work was first reported on this connection
-	status wire.Status
-	sent   [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
-	freeAt []time.Time            // likewise: when a slow lane will have sent this node's last chunk
+	ID       uint8
+	port     Port // nil while not connected
+	alive    bool
+	heard    time.Time
+	asked    time.Time // of the oldest frame sent since heard; zero if none
+	homed    time.Time // when work was first reported on this connection
+	status   wire.Status
+	accounts []account // by next site
+
+	progress Progress // at the last sample
 
 	accuses []uint8
 	sick    bool
@@ -79,10 +74,6 @@ func (r *Relay) carries(to mesh.Site) bool {
 	return r.alive && int(to) < len(r.status) && r.status[to].Up
 }
 
-func (r *Relay) queued(to mesh.Site, class wire.Class) int {
-	return max(int(int32(r.sent[to][class]-r.status[to].Released[class])), 0)
-}
-
 // Send sends f and keeps it. It returns false if f was dropped instead.
 func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
 	chunk, class, size := f.Class() != wire.Control && !f.Arrived(), f.Class(), f.Size()
@@ -95,22 +86,12 @@ func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
 		return false
 	}
 	if chunk {
-		r.sent[to][class] += uint32(size)
-		r.occupy(now, to, size)
+		r.spend(now, to, class, size)
 	}
 	if r.asked.IsZero() {
 		r.asked = now
 	}
 	return true
-}
-
-// occupy notes a chunk that will keep its lane busy for long after it has left the relay's queue.
-// That lane would look as free as an idle one, so the same few would get every chunk and never fill the link.
-func (r *Relay) occupy(now time.Time, to mesh.Site, size int) {
-	if takes := time.Duration(float64(size) / max(r.status[to].Rate, 1) * float64(time.Second)); takes > QueueTime {
-		ahead := min(max(r.freeAt[to].Sub(now), 0), takes)
-		r.freeAt[to] = now.Add(min(ahead+takes, Heartbeat))
-	}
 }
 
 // Set is all the relays of one site.
@@ -124,8 +105,10 @@ type Set struct {
 	changes     uint64
 	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
-	reported []uint8
-	checked  time.Time
+	reported  []uint8
+	checked   time.Time
+	sampled   Sample
+	sampledAt time.Time
 }
 
 // New returns the set of the given relays, none of them connected.
@@ -141,8 +124,7 @@ func (s *Set) SetRelays(ids []uint8) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		r := s.Relay(id)
 		if r == nil {
-			r = &Relay{ID: id, status: make(wire.Status, len(s.widths)), sent: make([][wire.Classes]uint32, len(s.widths)),
-				freeAt: make([]time.Time, len(s.widths))}
+			r = &Relay{ID: id, status: make(wire.Status, len(s.widths)), accounts: make([]account, len(s.widths))}
 		}
 		relays = append(relays, r)
 	}
@@ -161,7 +143,7 @@ func (s *Set) Widen(sites int) {
 	}
 	s.widths = mesh.Pad(s.widths, sites)
 	for _, r := range s.relays {
-		r.status, r.sent, r.freeAt = mesh.Pad(r.status, sites), mesh.Pad(r.sent, sites), mesh.Pad(r.freeAt, sites)
+		r.status, r.accounts = mesh.Pad(r.status, sites), mesh.Pad(r.accounts, sites)
 	}
 	s.changes++
 }
@@ -201,8 +183,9 @@ func (s *Set) Attach(id uint8, port Port) {
 		if port != nil {
 			s.connections++
 		}
+		r.progress = Progress{}
 		clear(r.status)
-		clear(r.sent)
+		clear(r.accounts)
 		s.SetAccused(r, nil)
 		s.setAlive(r, false) // until it speaks
 	}

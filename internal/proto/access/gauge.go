@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Gauged is a Port that can tell how its network is doing. No method blocks or calls back.
 type Gauged interface {
 	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
 	TakeLosses() (delivered, resent int)
-	// TakeCarried returns the bytes that have reached the far machine since it was last called.
-	TakeCarried() int
+	// Progress returns how far it has got.
+	Progress() Progress
+	// Full reports whether a chunk of a class would only wait there, where nothing can overtake it.
+	Full(wire.Class) bool
 	// Backlog returns how long chunks now take to cross, and whether the network is
 	// the cause. A connection that has stopped altogether has no backlog.
 	Backlog() (wait time.Duration, choked bool)
@@ -28,6 +31,12 @@ func TakeLosses(p Port) (delivered, resent int) {
 	return 0, 0
 }
 
+// Full is Gauged.Full for any port.
+func Full(p Port, class wire.Class) bool {
+	gauged, ok := p.(Gauged)
+	return ok && gauged.Full(class)
+}
+
 // Backlog is Gauged.Backlog for any port, and nothing unless it is notable.
 func Backlog(p Port) (wait time.Duration, choked bool) {
 	if gauged, ok := p.(Gauged); ok {
@@ -42,10 +51,13 @@ func Backlog(p Port) (wait time.Duration, choked bool) {
 // Port returns the connection to the relay, or nil.
 func (r *Relay) Port() Port { return r.port }
 
-// OwnLag returns how far this host's sending has fallen behind. It takes two
+// OwnLag returns how far this host's sending or reading has fallen behind. It takes two
 // choked connections to show that the fault is at this end of them.
 func (s *Set) OwnLag(host uint16) mesh.Lag {
 	lag, chokedPorts := mesh.Lag{Host: host}, 0
+	if s.checked.Sub(s.sampledAt) < sampleLife {
+		lag.Wait = s.sampled.Reading
+	}
 	for _, r := range s.relays {
 		if r.sick {
 			continue
@@ -58,30 +70,4 @@ func (s *Set) OwnLag(host uint16) mesh.Lag {
 	}
 	lag.Choked = chokedPorts >= 2
 	return lag
-}
-
-// TakeCarried is Gauged.TakeCarried for all the connections together.
-func (s *Set) TakeCarried() (bytes int) {
-	for _, r := range s.relays {
-		if gauged, ok := r.port.(Gauged); ok {
-			bytes += gauged.TakeCarried()
-		}
-	}
-	return bytes
-}
-
-// Backlog returns the second longest of its connections', so that no one relay is the cause, or that of the only one.
-func (s *Set) Backlog() time.Duration {
-	var longest, second time.Duration
-	count := 0
-	for _, r := range s.relays {
-		if r.port != nil && !r.sick {
-			wait, _ := Backlog(r.port)
-			longest, second, count = max(longest, wait), max(second, min(longest, wait)), count+1
-		}
-	}
-	if count == 1 {
-		return longest
-	}
-	return second
 }

@@ -194,7 +194,7 @@ func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) b
 		}
 	}
 	r := c.next(c.place, func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) })
-	return r, r != nil && (len(route) == 1 || r.queued(route[1], class) == 0)
+	return r, r != nil && (len(route) == 1 || r.spent(route[1], class) == 0)
 }
 
 // Firsts returns every relay that could take a frame along a route, those that would be chosen sooner first.

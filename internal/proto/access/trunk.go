@@ -67,7 +67,7 @@ func (s *Set) Up(to mesh.Site) bool {
 	return false
 }
 
-// who else is using it.
+// Rate returns the bytes a second that a trunk has for this node, given who else is using it.
 func (s *Set) Rate(to mesh.Site) float64 {
 	var rate float64
 	for r := range s.active(to, nil) {
@@ -84,17 +84,15 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 	s.picks += 1 << 16
 	var allQueued, allWindows int
 	for r := range s.active(to, avoid) {
-		l, queued := r.status[to], r.queued(to, class)
+		l, queued := r.status[to], r.queued(s.checked, to, class)
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
-		fits := queued == 0 || queued < Window(l)
+		fits := (queued == 0 || queued < Window(l)) && (X("nogate") || !Full(r.port, class))
 		tie := s.tieBreak(r)
 		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
 			tie = spread(s.salt+s.picks, r)
 		}
-		wait := (l.Ends+l.Wait).Seconds()/2 + tie*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
-		if r.freeAt[to].After(s.checked) {
-			wait += r.freeAt[to].Sub(s.checked).Seconds()
-		}
+		wait := (l.Ends+l.Wait).Seconds()/2 + tie*float64(r.spent(to, class)+wire.ChunkSize)/max(l.Rate, 1)
+		wait += max(r.accounts[to].freeAt.Sub(s.checked), 0).Seconds()
 		if best == nil || (fits && !room) || (fits == room && wait < soonest) {
 			best, room, soonest = r, fits, wait
 		}

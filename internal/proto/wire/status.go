@@ -27,6 +27,7 @@ type LaneStatus struct {
 	// Released counts the bytes of this connection that have left the lane's
 	// queue, by class. It wraps.
 	Released [Classes]uint32
+	Queued   uint32 // its bytes that are in that queue now
 }
 
 // Valid implements Limited.

@@ -26,7 +26,6 @@ type reading struct {
 type gauge struct {
 	last, taken reading
 	choked      bool
-	acked       uint64 // bytes, at the last TakeCarried
 }
 
 func (g *gauge) record(r reading) {
@@ -44,16 +43,6 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	resent = max(int(int32(last.resent-before.resent)), 0)
 	p.gauge.taken = reading{delivered: last.delivered, resent: before.resent + uint32(resent)}
 	return int(last.delivered - before.delivered), resent
-}
-
-// TakeCarried implements access.Gauged. It asks the kernel, since the writer's last reading may be 40 ms old.
-func (p *Port) TakeCarried() int {
-	acked := rawio.TCPInfo(p.conn.Socket()).Bytes_acked
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	before := p.gauge.acked
-	p.gauge.acked = max(acked, before) // a connection that has closed says 0
-	return int(p.gauge.acked - before)
 }
 
 // Backlog implements access.Gauged.
@@ -81,6 +70,7 @@ func (p *Port) measure() {
 	info := rawio.TCPInfo(p.conn.Socket())
 	r := reading{at: time.Now(), delivered: info.Delivered, resent: info.Total_retrans - info.Dsack_dups}
 	r.refused = time.Duration(info.Rwnd_limited) * time.Microsecond
+	p.follow(&info)
 	if info.Notsent_bytes > 0 {
 		windows := 1 + float64(info.Notsent_bytes)/max(float64(info.Snd_cwnd)*float64(info.Snd_mss), 1)
 		r.wait = time.Duration(windows*float64(info.Rtt)) * time.Microsecond

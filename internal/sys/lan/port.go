@@ -40,6 +40,7 @@ type Port struct {
 	memory [2]int // of control frames, and of chunks
 	closed bool
 	gauge  gauge
+	ahead  int // bytes: see ahead.go
 }
 
 type queued struct {
@@ -51,7 +52,7 @@ type queued struct {
 func NewPort(conn *secure.Conn) *Port {
 	// Until its connection ends, a relay hands a host's frames to nobody else.
 	tune(conn.Socket(), 2*access.Heartbeat)
-	return &Port{conn: conn, wake: drive.NewSignal()}
+	return &Port{conn: conn, wake: drive.NewSignal(), ahead: mostAhead}
 }
 
 // Send implements access.Port.
@@ -83,7 +84,7 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for q := range p.queues {
-		for bytes := 0; p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed); {
+		for bytes := 0; p.queues[q].Len() > 0 && (bytes < min(p.ahead, secure.MaxBatch) || p.closed); {
 			f := p.queues[q].Pop().frame
 			p.memory[min(q, 1)] -= weight(f)
 			processMemory.Add(-int64(cap(f.B)))

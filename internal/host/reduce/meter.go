@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -78,6 +79,7 @@ type meter struct {
 	peak     float64       // the most that it has carried since it last had a limit
 	age      time.Duration // for which it has been behind at about that rate
 	sampled  time.Time
+	waited   time.Time // when it was last behind
 	behind   time.Time // since when; zero if it is not
 }
 
@@ -96,6 +98,7 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 	elapsed = min(elapsed, settleTime)
 	if behind {
+		m.waited = now
 		m.measure(now, elapsed, float64(left)/elapsed.Seconds())
 	} else {
 		m.grow(now, elapsed)
@@ -142,8 +145,8 @@ func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
 	}
-	if m.capacity > 0 && m.age == 0 { // nothing has borne out its first word
-		m.capacity, m.measured = 0, 0
+	if m.age == 0 || (now.Sub(m.waited) >= queueLead && !access.X("nodoubt")) { // nothing has borne it out, and a stall looks the same
+		m.doubt()
 	}
 	if m.capacity > mostGrowth*m.measured {
 		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump

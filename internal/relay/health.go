@@ -177,17 +177,17 @@ func (h *health) takePulse(now time.Time) {
 		h.pulse.Overflow(now)
 	}
 	for _, sibling := range h.siblings.Relays() {
-		delivered, resent := access.TakeLosses(sibling.Port())
+		delivered, resent, _ := access.TakeLosses(sibling.Port())
 		h.pulse.Count(now, mesh.RelaySubject(h.cfg.Site, sibling.ID), delivered, resent)
 	}
 	for _, c := range h.fw.clients {
-		delivered, resent := access.TakeLosses(c.port)
+		delivered, resent, queued := access.TakeLosses(c.port)
 		switch c.role {
 		case Sibling:
 			h.pulse.Count(now, mesh.RelaySubject(h.cfg.Site, uint8(c.id)), delivered, resent)
 		case Host:
 			h.weighHost(now, c)
-			if c.lag.Wait == 0 && !c.lag.Choked { // several may be overflowing, through no fault of this relay
+			if !queued && c.lag.Wait == 0 && !c.lag.Choked { // several may be overflowing, through no fault of this relay
 				h.pulse.Count(now, h.hostSubject(c), delivered, resent)
 			}
 		}

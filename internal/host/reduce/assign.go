@@ -120,6 +120,9 @@ func (a *Attempt) assign(now time.Time) {
 			pace = min(pace, max(ahead*c.pace, firstWindow*pace))
 		}
 		onLinks := pace * (2*latency + lookahead).Seconds()
+		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 && !c.straggles {
+			onLinks = max(onLinks, c.pace*min(access.F("win", 0), 1+now.Sub(a.begun).Seconds()*2))
+		}
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {

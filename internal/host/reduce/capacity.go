@@ -74,7 +74,10 @@ func (a *Attempt) followCapacity(now time.Time) {
 		if byRelays { // which shows in the table only after the wait does
 			m.doubt()
 		}
-		m.sample(now, ports.Carried, behind)
+		// At a step's end the table still shows a wait when the last chunks have passed.
+		if float64(j.travelling(a.missing)) >= m.capacity*meterSpan.Seconds()/2 || access.X("notail") {
+			m.sample(now, ports.Carried, behind)
+		}
 		a.tried = a.tried || (a.large && !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0

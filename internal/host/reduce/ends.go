@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/access"
 )
 
 // The plan's mix of trees keeps every link full in mid-step. This file is for a step's two ends, where links fall idle.
@@ -25,11 +26,11 @@ func (a *Attempt) noteSurge(now time.Time) {
 // headStart returns by how much a slice that gets its trees now goes ahead of others, for each edge that it has yet to cross.
 // The last chunks on a link are then those that go no further. In mid-step that order would let the branches of a tree drift apart.
 func (a *Attempt) headStart(now time.Time, how modes) time.Duration {
-	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch) {
+	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch*time.Duration(access.F("ls", 1))) {
 		return 0
 	}
 	_, latency := a.job.scheduler.Pace(now)
-	return latency
+	return latency * time.Duration(access.F("lh", 1))
 }
 
 // atTail reports whether a lost packet's round trip would now delay the step: what is

@@ -227,7 +227,7 @@ func (f *fitter) adopter(parents []mesh.Site, child, way int, bytes float64) (be
 	for other := range parents {
 		if depth, outside := depthOutside(parents, other, child); outside && other != own {
 			at := max(f.hostFinish(other, way, bytes), f.linkFinish(edgeOf(child, other, way), bytes))
-			if cost := max(at, nearlyDue*f.due()) + hopCost*float64(depth)*bytes/f.pace; at < late && cost < least {
+			if cost := max(at, nearlyDue*f.due()) + access.F("hop", hopCost)*float64(depth)*bytes/f.pace; at < late && cost < least {
 				best, least = other, cost
 			}
 		}

@@ -193,10 +193,10 @@ func (p *pipe) lateness(size int) (delay time.Duration) {
 }
 
 // TakeLosses implements access.Gauged.
-func (p *pipe) TakeLosses() (delivered, resent int) {
+func (p *pipe) TakeLosses() (delivered, resent int, queued bool) {
 	delivered, resent = p.delivered, p.resent
 	p.delivered, p.resent = 0, 0
-	return delivered, resent
+	return delivered, resent, p.cardWait > 0
 }
 
 // Progress implements access.Gauged.

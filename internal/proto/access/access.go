@@ -20,6 +20,10 @@ const (
 	// patience is how long a relay may leave a frame unanswered. It is far
 	// above AnswerTime, so that a busy machine is not taken for a dead one.
 	patience = 250 * time.Millisecond
+	// A network that is full drops packets, and TCP may then rest for 200 ms and for 400 more. So for crowdedLife
+	// after its own has been, a host waits for longer. Taking a relay for dead would add all that it has in flight to the queue.
+	crowdedPatience = 750 * time.Millisecond
+	crowdedLife     = 2 * time.Second
 	// QueueTime is the work that all clients together keep queued at a lane:
 	// enough to ride out their scheduling, little enough to choose paths late.
 	QueueTime = 25 * time.Millisecond
@@ -105,10 +109,12 @@ type Set struct {
 	changes     uint64
 	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
-	reported  []uint8
-	checked   time.Time
-	sampled   Sample
+	reported []uint8
+	checked  time.Time
+
 	sampledAt time.Time
+	reading   time.Duration // as of then
+	crowdedAt time.Time     // when its own network was last full
 }
 
 // New returns the set of the given relays, none of them connected.
@@ -259,12 +265,18 @@ func (s *Set) patience() time.Duration {
 	if s.self != nil && s.self.sick {
 		return Heartbeat
 	}
+	if s.checked.Sub(s.crowdedAt) < crowdedLife && !X("nopatience") {
+		return crowdedPatience
+	}
 	return patience
 }
 
 // overdue allows for a question that is still on its way through this node's own slow network, or the queue of a relay that is full.
 func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
 	if r.asked.IsZero() || now.Sub(r.asked) <= patience {
+		return false
+	}
+	if port, ok := r.port.(Gauged); ok && port.Progress().In.Waiting > 0 { // this node is late in reading the answer
 		return false
 	}
 	wait, _ := Backlog(r.port)

@@ -9,8 +9,9 @@ import (
 
 // Gauged is a Port that can tell how its network is doing. No method blocks or calls back.
 type Gauged interface {
-	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
-	TakeLosses() (delivered, resent int)
+	// TakeLosses returns the packets delivered, and those sent again, since it was last called,
+	// and whether they have lately met a queue, which may have been what dropped them.
+	TakeLosses() (delivered, resent int, queued bool)
 	// Progress returns how far it has got.
 	Progress() Progress
 	// Full reports whether a chunk of a class would only wait there, where nothing can overtake it.
@@ -24,11 +25,11 @@ type Gauged interface {
 const NotableWait = 50 * time.Millisecond
 
 // TakeLosses is Gauged.TakeLosses for any port.
-func TakeLosses(p Port) (delivered, resent int) {
+func TakeLosses(p Port) (delivered, resent int, queued bool) {
 	if gauged, ok := p.(Gauged); ok {
 		return gauged.TakeLosses()
 	}
-	return 0, 0
+	return 0, 0, false
 }
 
 // Full is Gauged.Full for any port.
@@ -56,7 +57,7 @@ func (r *Relay) Port() Port { return r.port }
 func (s *Set) OwnLag(host uint16) mesh.Lag {
 	lag, chokedPorts := mesh.Lag{Host: host}, 0
 	if s.checked.Sub(s.sampledAt) < sampleLife {
-		lag.Wait = s.sampled.Reading
+		lag.Wait = s.reading
 	}
 	for _, r := range s.relays {
 		if r.sick {

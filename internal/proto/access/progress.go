@@ -18,13 +18,17 @@ type Progress struct{ Out, In Passage }
 // Sample is what a node's connections have done since the last one. The waits are 0 unless they are notable.
 type Sample struct {
 	Carried int           // bytes that have reached the relays
-	Waiting int // and that have yet to
+	Waiting int           // and that have yet to
 	Sending time.Duration // how long chunks wait to reach them
 	Reading time.Duration // and how long those that have come wait to be read
 }
 
-// sampleLife is how long a sample says anything of the present.
-const sampleLife = 300 * time.Millisecond
+const (
+	// sampleLife is how long a sample says anything of the present.
+	sampleLife = 300 * time.Millisecond
+	// A connection with less than leastUse bytes has no chunk.
+	leastUse = 8 << 10
+)
 
 // queue is what was waiting at one sample, and how much of that had passed by the next.
 type queue struct{ waiting, passed int }
@@ -49,11 +53,12 @@ func (q queue) wait(elapsed time.Duration) time.Duration {
 	return 0
 }
 
-// Sample asks every connection how it is doing. The one with most waiting to leave is left out
-// of that wait, unless it is the only one, so that no one relay is the cause.
+// Sample asks every connection how it is doing. Chunks count as waiting to leave only if they do so in most
+// of the connections that are in use, and never for the worst of several, so that a few slow or dead relays are not the cause.
 func (s *Set) Sample(now time.Time) Sample {
+	var sample Sample
 	var out, worst, in queue
-	carried, waiting, ports, full := 0, 0, 0, 0
+	ports, used, stuck, full := 0, 0, 0, 0
 	for _, r := range s.relays {
 		port, ok := r.port.(Gauged)
 		if !ok {
@@ -63,29 +68,42 @@ func (s *Set) Sample(now time.Time) Sample {
 		if after.Out.Passed < before.Out.Passed { // it has closed
 			continue
 		}
-		r.progress, carried, in = after, carried+int(after.Out.Passed-before.Out.Passed), in.plus(queueOf(before.In, after.In))
-		if r.sick {
+		carried, q := int(after.Out.Passed-before.Out.Passed), queueOf(before.Out, after.Out)
+		r.progress, sample.Carried, in = after, sample.Carried+carried, in.plus(queueOf(before.In, after.In))
+		if r.sick || !r.alive {
 			continue
 		}
-		q := queueOf(before.Out, after.Out)
-		if q.waiting-q.passed > worst.waiting-worst.passed {
-			q, worst = worst, q
+		ports, sample.Waiting = ports+1, sample.Waiting+after.Out.Waiting
+		if max(carried, q.waiting) < leastUse {
+			continue
 		}
-		out, ports, waiting = out.plus(q), ports+1, waiting+after.Out.Waiting
+		used++
+		if q.passed < q.waiting {
+			stuck++
+		}
 		if port.Full(wire.Collective) {
 			full++
 		}
+		if q.waiting-q.passed > worst.waiting-worst.passed {
+			q, worst = worst, q
+		}
+		out = out.plus(q)
 	}
 	if ports == 1 {
 		out = out.plus(worst)
 	}
-	elapsed := now.Sub(s.sampledAt)
-	s.sampled, s.sampledAt = Sample{Carried: carried, Waiting: waiting}, now
-	if elapsed <= sampleLife {
-		s.sampled.Sending, s.sampled.Reading = out.wait(elapsed), in.wait(elapsed)
+	if elapsed := now.Sub(s.sampledAt); elapsed <= sampleLife {
+		sample.Reading = in.wait(elapsed)
+		if 2*stuck > used {
+			sample.Sending = out.wait(elapsed)
+		}
 	}
-	if full > 0 && full >= min(ports, 2) { // the rest of the queue is then the sender's
-		s.sampled.Sending = max(s.sampled.Sending, NotableWait)
+	if 2*full > used && full >= min(ports, 2) { // the rest of the queue is then the sender's
+		sample.Sending = max(sample.Sending, NotableWait)
 	}
-	return s.sampled
+	if sample.Sending > 0 && out.passed > 0 {
+		s.crowdedAt = now
+	}
+	s.reading, s.sampledAt = sample.Reading, now
+	return sample
 }

@@ -12,6 +12,9 @@ const (
 	// A port that has finished no write for stoppedAfter, beyond what its last pace explains, is
 	// not slow but stopped, or idle. Its backlog must not put off the finding that a relay is dead.
 	stoppedAfter = 150 * time.Millisecond
+	// A round trip of queuedTrip within a site is mostly a queue. TCP resends what that has dropped within queueMemory.
+	queuedTrip  = 5 * time.Millisecond
+	queueMemory = 500 * time.Millisecond
 )
 
 // reading is what the kernel says of a connection. Its counters wrap.
@@ -19,6 +22,7 @@ type reading struct {
 	at                time.Time
 	delivered, resent uint32        // packets
 	refused           time.Duration // all the time for which the far process had no room
+	trip              time.Duration
 	wait              time.Duration // for what is unsent to arrive; 0 if nothing is
 }
 
@@ -26,15 +30,19 @@ type reading struct {
 type gauge struct {
 	last, taken reading
 	choked      bool
+	queuedAt    time.Time
 }
 
 func (g *gauge) record(r reading) {
 	g.choked = r.wait > 0 && r.refused-g.last.refused < r.at.Sub(g.last.at)/4
 	g.last = r
+	if r.trip >= queuedTrip {
+		g.queuedAt = r.at
+	}
 }
 
 // TakeLosses implements access.Gauged.
-func (p *Port) TakeLosses() (delivered, resent int) {
+func (p *Port) TakeLosses() (delivered, resent int, queued bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last, before := p.gauge.last, p.gauge.taken
@@ -42,7 +50,7 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	// next reading. It is then set against the next that comes.
 	resent = max(int(int32(last.resent-before.resent)), 0)
 	p.gauge.taken = reading{delivered: last.delivered, resent: before.resent + uint32(resent)}
-	return int(last.delivered - before.delivered), resent
+	return int(last.delivered - before.delivered), resent, last.at.Sub(p.gauge.queuedAt) < queueMemory
 }
 
 // Backlog implements access.Gauged.
@@ -70,6 +78,7 @@ func (p *Port) measure() {
 	info := rawio.TCPInfo(p.conn.Socket())
 	r := reading{at: time.Now(), delivered: info.Delivered, resent: info.Total_retrans - info.Dsack_dups}
 	r.refused = time.Duration(info.Rwnd_limited) * time.Microsecond
+	r.trip = time.Duration(info.Rtt) * time.Microsecond
 	p.follow(&info)
 	if info.Notsent_bytes > 0 {
 		windows := 1 + float64(info.Notsent_bytes)/max(float64(info.Snd_cwnd)*float64(info.Snd_mss), 1)

@@ -15,12 +15,13 @@ const (
 	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
 	// starve all the others; more commits slices to a plan that will be out of date.
 	lookahead = 300 * time.Millisecond
-	// A large step begins with firstWindow of that, and then takes openTime to reach the whole: see slowStart.
+	// A large step begins with firstWindow of that. Where hosts are the limit it then takes openTime to reach the whole: see slowStart.
 	firstWindow = 0.3
-	openTime    = 100 * time.Millisecond
-	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
+	openTime    = time.Second
+	// There it is for at most hostsAhead times their pace, since chunks then queue at every hop, or stragglerAhead times, if they do so only at the slowest.
 	// It is never under firstWindow of the whole, or a host that was measured while it stalled could not show that it had recovered.
-	hostsAhead = 3
+	hostsAhead     = 3
+	stragglerAhead = 1.5
 	// After calmAfter such steps in which no host lagged, there is no slow start.
 	calmAfter = 4
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
@@ -112,18 +113,11 @@ func (a *Attempt) assign(now time.Time) {
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
-		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
-			ahead := access.F("ha", hostsAhead)
-			if c.straggles {
-				ahead = access.F("sa", hostsAhead)
-			}
-			pace = min(pace, max(ahead*c.pace, firstWindow*pace))
+		c := a.column(now, a.waiting[0].name.Group)
+		if c.limited != 0 {
+			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds()
-		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 && !c.straggles {
-			onLinks = max(onLinks, c.pace*min(access.F("win", 0), 1+now.Sub(a.begun).Seconds()*2))
-		}
-		onLinks *= a.slowStart(now, onLinks, latency)
+		onLinks := pace * (2*latency + lookahead).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -150,21 +144,36 @@ func (a *Attempt) assign(now time.Time) {
 	}
 }
 
+// ahead returns how many times its pace a column's window is for.
+func (c *column) ahead() float64 {
+	if c.straggles {
+		return access.F("sa", stragglerAhead)
+	}
+	return hostsAhead
+}
+
 // slowStart returns the part of its window that a leader may use. The whole is over half of a usual step, and sums cannot be called
-// back. So it gives out only enough to fill the links, until a host that has become slow has had time to find that and say so.
-// That costs about 2% of a step, so it is done only in a job's first large one, and for a while after any host has lagged.
-func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
+// back. So it gives out only enough to fill the links, until every member has said how it is doing. One that is slow is also slow to say so.
+// If hosts are then the limit it goes on by degrees, since first measures are rough, and a host that has had little to do has yet to find its own.
+// That is done in a job's first large step, and for a while after any host has lagged.
+func (a *Attempt) slowStart(now time.Time, hostsBind bool, latency time.Duration) float64 {
+	j, o := a.job, a.waiting[0]
 	if a.surged.IsZero() {
-		if access.X("noslow") || len(a.job.sites) <= 2 || a.waiting[0].spec.Kind != AllReduce || (a.job.calmSteps >= calmAfter && !access.X("always")) || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || !a.large || o.spec.Kind != AllReduce || access.X("noslow") {
 			return 1
 		}
 		a.surged = now
 	}
-	if a.opened = a.opened || a.allTried(a.waiting[0].name.Group) || now.Sub(a.surged) >= latency+lookahead; a.opened {
+	since := now.Sub(a.surged)
+	a.opened = a.opened || a.allTried(o.name.Group) || since >= latency+lookahead
+	if a.opened && (!hostsBind || since >= openTime || access.X("noramp")) {
 		return 1
 	}
-	a.job.host.sender.TickBy(now.Add(meterEvery))
-	return access.F("fw", firstWindow)
+	j.host.sender.TickBy(now.Add(meterEvery))
+	if !a.opened {
+		return firstWindow
+	}
+	return firstWindow + (1-firstWindow)*since.Seconds()/openTime.Seconds()
 }
 
 // deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at

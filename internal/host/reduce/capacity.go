@@ -78,7 +78,7 @@ func (a *Attempt) followCapacity(now time.Time) {
 		if float64(j.travelling(a.missing)) >= m.capacity*meterSpan.Seconds()/2 || access.X("notail") {
 			m.sample(now, ports.Carried, behind)
 		}
-		a.tried = a.tried || (a.large && !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize)
+		a.tried = a.tried || (!a.endsWithin(lookahead) && !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/access"
 )
 
 // The plan's mix of trees keeps every link full in mid-step. This file is for a step's two ends, where links fall idle.
@@ -26,11 +25,11 @@ func (a *Attempt) noteSurge(now time.Time) {
 // headStart returns by how much a slice that gets its trees now goes ahead of others, for each edge that it has yet to cross.
 // The last chunks on a link are then those that go no further. In mid-step that order would let the branches of a tree drift apart.
 func (a *Attempt) headStart(now time.Time, how modes) time.Duration {
-	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch*time.Duration(access.F("ls", 1))) {
+	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch) {
 		return 0
 	}
 	_, latency := a.job.scheduler.Pace(now)
-	return latency * time.Duration(access.F("lh", 1))
+	return latency
 }
 
 // atTail reports whether a lost packet's round trip would now delay the step: what is

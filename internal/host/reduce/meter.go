@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -136,7 +135,12 @@ func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
 
 func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	from := now.Add(-meterSpan / 2)
-	switch rate := max(m.in.rate(from), m.out.rate(from)); {
+	rate := max(m.in.rate(from), m.out.rate(from))
+	// A stall looks like a limit at first. But a host may also have caught up only because its leader has held work back.
+	if calm := now.Sub(m.waited); calm >= meterSpan || (calm >= queueLead && rate > m.capacity*jump) {
+		m.doubt()
+	}
+	switch {
 	case rate == 0:
 	case m.capacity == 0:
 		m.peak = max(m.peak, rate)
@@ -144,9 +148,6 @@ func (m *meter) grow(now time.Time, elapsed time.Duration) {
 		m.capacity = rate
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
-	}
-	if m.age == 0 || (now.Sub(m.waited) >= queueLead && !access.X("nodoubt")) { // nothing has borne it out, and a stall looks the same
-		m.doubt()
 	}
 	if m.capacity > mostGrowth*m.measured {
 		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump

@@ -38,6 +38,7 @@ type flight struct {
 	shunned bool // and so its first lane
 	lost    bool // and its way
 	struck  bool // it was taken for lost, and held against its way
+	expired bool // it has timed out
 	landed  bool // acknowledged, or given up on
 	loan    wire.Loan
 }
@@ -161,6 +162,9 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		}
 		if m.Class != wire.Control && !(f.landed && (f.Path.Jammed() || f.Path.Shuns(f.Relay))) { // trouble that has been left behind should not lengthen timeouts
 			f.Path.Delivered(now, m.size, now.Sub(f.sent), wait)
+		}
+		if f.expired {
+			f.Path.Overdue(now.Sub(f.sent))
 		}
 		if f.paced {
 			f.Path.AdjustPace(now, m.Class, f.sent, wait)
@@ -318,6 +322,7 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
+	f.expired = true
 	m.failures++
 	m.resend = mesh.TimedOut
 	if m.peer.ways.Answered().After(f.sent) || m.peer.Heard().After(f.sent) {

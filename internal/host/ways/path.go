@@ -25,6 +25,9 @@ const (
 	windowLife = time.Second
 	// mostAhead is what the least window takes a path that crawls.
 	mostAhead = 4 * time.Second
+	// A needless timeout makes later ones up to mostOverdue times as long, for about overdueMemory chunks.
+	mostOverdue   = 2
+	overdueMemory = 2000
 	// controlAhead is a packet, which is the least that a control message may wait for.
 	controlAhead = 1500
 )
@@ -61,6 +64,7 @@ type Path struct {
 	paces    [wire.Classes]pace
 	smooth   time.Duration // round trip from sending to acknowledgement
 	jitter   time.Duration
+	overdue  time.Duration // see Overdue
 }
 
 // purpose is what a path has been planned for.
@@ -180,6 +184,7 @@ func (p *Path) Delivered(now time.Time, size int, rtt, wait time.Duration) {
 	}
 	p.jitter += ((rtt - p.smooth).Abs() - p.jitter) / 8
 	p.smooth += (rtt - p.smooth) / 8
+	p.overdue -= p.overdue / overdueMemory
 
 	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
 	perRoundTrip := (p.Rate*transitWait.Seconds() - queued) / 2
@@ -212,7 +217,16 @@ func (p *Path) Timeout(class wire.Class, size int) time.Duration {
 	}
 	sending := Seconds(4 * float64(ahead) / p.Capacity)
 	queues := min(p.Delay-p.RTT/2, 300*time.Millisecond)
-	return min(max(p.smooth+4*p.jitter, 2*(p.RTT+queues)+allowance), 5*time.Second) + sending
+	usual := 2*(p.RTT+queues) + allowance
+	return min(max(p.smooth+4*p.jitter, usual, min(p.overdue, mostOverdue*usual)), 5*time.Second) + sending
+}
+
+// Overdue hears that a message that was taken for lost has been acknowledged after all, before its copy. Machines that stall and lanes
+// that repair make a few in a thousand late, which no mean shows, and each copy adds to their load. So later ones get a little longer than that took.
+func (p *Path) Overdue(took time.Duration) {
+	if !access.X("noeifel") {
+		p.overdue = max(p.overdue, took*5/4)
+	}
 }
 
 // Seconds converts a time that has been reckoned from a rate, and so may be endless.

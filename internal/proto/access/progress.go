@@ -8,7 +8,7 @@ import (
 
 // Passage is one direction of a connection, in bytes.
 type Passage struct {
-	Passed  uint64 // since it was made
+	Passed  uint64 // since it was made. It may fall back a little, or to 0 once it has closed
 	Waiting int
 }
 
@@ -65,9 +65,7 @@ func (s *Set) Sample(now time.Time) Sample {
 			continue
 		}
 		before, after := r.progress, port.Progress()
-		if after.Out.Passed < before.Out.Passed { // it has closed
-			continue
-		}
+		after.Out.Passed, after.In.Passed = max(after.Out.Passed, before.Out.Passed), max(after.In.Passed, before.In.Passed)
 		carried, q := int(after.Out.Passed-before.Out.Passed), queueOf(before.Out, after.Out)
 		r.progress, sample.Carried, in = after, sample.Carried+carried, in.plus(queueOf(before.In, after.In))
 		if r.sick || !r.alive {

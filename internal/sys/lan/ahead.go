@@ -55,12 +55,13 @@ func (p *Port) Full(class wire.Class) bool {
 func (p *Port) Progress() access.Progress {
 	info, unread := rawio.TCPInfo(p.conn.Socket()), 0
 	rawio.Control(p.conn.Socket(), func(fd int) { unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
-	unacked := max(int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)), 0)
+	arrived := info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss) // or each loss would look like a rest and then a burst
+	unacked := max(int(int64(info.Bytes_sent-info.Bytes_retrans-arrived)), 0)
 	unread = min(unread, int(info.Bytes_received))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return access.Progress{
-		Out: access.Passage{Passed: info.Bytes_acked, Waiting: unacked + int(info.Notsent_bytes) + p.memory[1]},
+		Out: access.Passage{Passed: arrived, Waiting: unacked + int(info.Notsent_bytes) + p.memory[1]},
 		In:  access.Passage{Passed: info.Bytes_received - uint64(unread), Waiting: unread},
 	}
 }

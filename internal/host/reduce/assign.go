@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -147,7 +146,7 @@ func (a *Attempt) assign(now time.Time) {
 // ahead returns how many times its pace a column's window is for.
 func (c *column) ahead() float64 {
 	if c.straggles {
-		return access.F("sa", stragglerAhead)
+		return stragglerAhead
 	}
 	return hostsAhead
 }
@@ -159,14 +158,14 @@ func (c *column) ahead() float64 {
 func (a *Attempt) slowStart(now time.Time, hostsBind bool, latency time.Duration) float64 {
 	j, o := a.job, a.waiting[0]
 	if a.surged.IsZero() {
-		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || !a.large || o.spec.Kind != AllReduce || access.X("noslow") {
+		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || !a.large || o.spec.Kind != AllReduce {
 			return 1
 		}
 		a.surged = now
 	}
 	since := now.Sub(a.surged)
 	a.opened = a.opened || a.allTried(o.name.Group) || since >= latency+lookahead
-	if a.opened && (!hostsBind || since >= openTime || access.X("noramp")) {
+	if a.opened && (!hostsBind || since >= openTime) {
 		return 1
 	}
 	j.host.sender.TickBy(now.Add(meterEvery))

@@ -55,7 +55,7 @@ type Attempt struct {
 	reviewing    int       // tasks that read results
 	lagged       bool      // some host of the job's sites has
 	firstSent    time.Time // a chunk
-	tried        bool      // see trialTime
+	tried        bool      // see keepsUp
 	told         telling
 
 	// At a leader.

@@ -13,11 +13,12 @@ import (
 
 // A host that has met its limit (meter.go) tells the members of its groups; the table would bring that later.
 // Those that have met none answer with a little more than they have carried, so that their shares grow until they do.
+// In a large step each tells its leaders at least that it has kept up with the first chunks: see slowStart.
 
 const (
 	// retell is the change in a capacity that is worth a message.
 	retell = 1.04
-	// A host has been tried by the first sample trialTime after its first chunk of a step. An earlier one has then seen what was waiting.
+	// It takes two samples to see a queue, so a host says nothing of a step until trialTime after its first chunk.
 	trialTime = 3 * meterEvery / 2
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
@@ -45,7 +46,7 @@ type telling struct {
 
 // behind reports whether chunks are waiting for this host: for its workers, at its ports, or at its relays.
 // Relays that are full make the last two wait as well. That is for the plan to mend, and only a far longer wait than theirs counts.
-func (h *Host) behind(now time.Time, ports access.Sample) (behind, byRelays bool) {
+func (h *Host) behind(now time.Time, ports access.Sample, missing int) (behind, byRelays bool) {
 	if ports.Reading > 0 || (h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait) {
 		return true, false
 	}
@@ -53,7 +54,10 @@ func (h *Host) behind(now time.Time, ports access.Sample) (behind, byRelays bool
 	for _, relay := range h.access.Table[self.Site].Loads {
 		notable = max(notable, queuesAhead*relay.Queue)
 	}
-	wait := max(ports.Sending, h.access.Table.Lag(self).Wait)
+	wait := ports.Sending
+	if float64(missing) >= h.meter.capacity*meterSpan.Seconds()/2 { // or the table may still show a wait when the last chunks have passed
+		wait = max(wait, h.access.Table.Lag(self).Wait)
+	}
 	return wait >= notable, wait > 0 && wait < notable
 }
 
@@ -70,15 +74,12 @@ func (a *Attempt) followCapacity(now time.Time) {
 	}
 	if now.Sub(m.sampled) >= meterEvery {
 		ports := j.host.access.Sample(now)
-		behind, byRelays := j.host.behind(now, ports)
+		behind, byRelays := j.host.behind(now, ports, j.travelling(a.missing))
 		if byRelays { // which shows in the table only after the wait does
 			m.doubt()
 		}
-		// At a step's end the table still shows a wait when the last chunks have passed.
-		if float64(j.travelling(a.missing)) >= m.capacity*meterSpan.Seconds()/2 || access.X("notail") {
-			m.sample(now, ports.Carried, behind)
-		}
-		a.tried = a.tried || (!a.endsWithin(lookahead) && !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize)
+		m.sample(now, ports.Carried, behind)
+		a.tried = a.tried || a.keepsUp(now, ports)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}
@@ -92,6 +93,11 @@ func (a *Attempt) followCapacity(now time.Time) {
 	case a.tried:
 		a.tell(now, capacity{tried: true})
 	}
+}
+
+// keepsUp reports whether this host has been sending the first chunks of a large step, and has no more waiting than it has just carried.
+func (a *Attempt) keepsUp(now time.Time, ports access.Sample) bool {
+	return !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize && !a.endsWithin(lookahead)
 }
 
 // tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.
@@ -133,11 +139,12 @@ func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	return true
 }
 
-// tried reports whether every host of a group has said how it is doing in this attempt, or is known to have met its limit.
+// allTried reports whether every host of a group has said how it is doing in this attempt, or is known to have met its limit.
 func (a *Attempt) allTried(group uint32) bool {
 	j := a.job
 	for rank := range j.sites {
-		if known := j.capacities[j.placement.Host(group, rank)]; !known.limited && !(known.tried && known.view == a.view && known.step == a.step) {
+		known := j.capacities[j.placement.Host(group, rank)]
+		if tried := known.tried && known.view == a.view && known.step == a.step; !tried && !known.limited {
 			return false
 		}
 	}

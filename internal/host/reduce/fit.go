@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/schedule"
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -102,7 +101,7 @@ type fitter struct {
 func (a *Attempt) fitter(now time.Time, group uint32, l *loads) *fitter {
 	j := a.job
 	f := &fitter{column: a.column(now, group), groupLoads: l.of(j, group), table: j.scheduler.Table(now), members: j.sites, starsUp: j.cfg.Reproducible}
-	f.fromStar = (f.straggles || access.X("stars")) && f.pace < starPace*f.linkPace
+	f.fromStar = f.straggles && f.pace < starPace*f.linkPace
 	return f
 }
 
@@ -227,7 +226,7 @@ func (f *fitter) adopter(parents []mesh.Site, child, way int, bytes float64) (be
 	for other := range parents {
 		if depth, outside := depthOutside(parents, other, child); outside && other != own {
 			at := max(f.hostFinish(other, way, bytes), f.linkFinish(edgeOf(child, other, way), bytes))
-			if cost := max(at, nearlyDue*f.due()) + access.F("hop", hopCost)*float64(depth)*bytes/f.pace; at < late && cost < least {
+			if cost := max(at, nearlyDue*f.due()) + hopCost*float64(depth)*bytes/f.pace; at < late && cost < least {
 				best, least = other, cost
 			}
 		}

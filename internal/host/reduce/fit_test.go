@@ -131,7 +131,7 @@ func TestAResultGoesRoundAHostThatIsSpent(t *testing.T) {
 	} {
 		a := leaderOf(Config{}, c.rates...)
 		a.job.planned = true
-		onward := (&Op{attempt: a}).divide(a.now, &slice{owner: anyRoot, trees: c.trees, modes: a.job.plannedModes(), onward: mesh.Below(4)})
+		onward, _ := (&Op{attempt: a}).divide(a.now, &slice{owner: anyRoot, trees: c.trees, modes: a.job.plannedModes(), onward: mesh.Below(4)})
 		if !c.holds(onward) {
 			t.Errorf("when that is %s, it goes on as %b", c.name, onward[:4])
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -251,7 +250,8 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	a, j, sl := o.attempt, o.attempt.job, &o.slices[i]
 	j.shrinkage.note(sl.size, out.size())
-	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
+	onward, starved := o.divide(now, sl)
+	down := o.chunk(kindResult, i)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
@@ -259,10 +259,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
 			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			if c := a.column(now, o.name.Group); !access.X("noearly") && c.straggles && onward[rank]&c.full(leafLoad) != 0 {
-				yield -= spreadLater
-			}
-			if c := a.column(now, o.name.Group); access.X("term") && c.limited != 0 && !c.straggles && onward[rank].Len() > 1 {
+			if onward[rank]&starved != 0 {
 				yield -= spreadLater
 			}
 			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
-	"github.com/braid-net/braid/internal/proto/access"
 )
 
 // Credit and windows say nothing of the way from the last relay to its host. Once chunks wait there for mostLag, more would only
@@ -32,7 +31,7 @@ func (w *lagWindow) lately(now time.Time) float64 {
 
 // room returns how many more bytes of chunks may be in flight to a peer that lags by so much.
 func (w *lagWindow) room(now time.Time, lag time.Duration) int {
-	if lag >= mostLag && !access.X("nolag") {
+	if lag >= mostLag {
 		w.bytes, w.until = max(int(w.lately(now)), ways.MinWindow), now.Add(lagLife)
 	}
 	if !now.Before(w.until) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -36,7 +35,7 @@ func (t *Transport) inTurn() []*outbox {
 	t.order = append(t.order, t.outboxes[len(t.order):]...)
 	for _, o := range t.order {
 		o.first = math.MinInt64
-		if q := &o.queues[wire.Collective][Edge]; q.Len() > 0 && t.chunks-o.served < uint64(mostOvertaking*len(t.order)) && !access.X("noorder") {
+		if q := &o.queues[wire.Collective][Edge]; q.Len() > 0 && t.chunks-o.served < uint64(mostOvertaking*len(t.order)) {
 			o.first = q.messages[0].Priority
 		}
 	}

@@ -223,11 +223,7 @@ func (p *Path) Timeout(class wire.Class, size int) time.Duration {
 
 // Overdue hears that a message that was taken for lost has been acknowledged after all, before its copy. Machines that stall and lanes
 // that repair make a few in a thousand late, which no mean shows, and each copy adds to their load. So later ones get a little longer than that took.
-func (p *Path) Overdue(took time.Duration) {
-	if !access.X("noeifel") {
-		p.overdue = max(p.overdue, took*5/4)
-	}
-}
+func (p *Path) Overdue(took time.Duration) { p.overdue = max(p.overdue, took*5/4) }
 
 // Seconds converts a time that has been reckoned from a rate, and so may be endless.
 func Seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

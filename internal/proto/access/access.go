@@ -265,7 +265,7 @@ func (s *Set) patience() time.Duration {
 	if s.self != nil && s.self.sick {
 		return Heartbeat
 	}
-	if s.checked.Sub(s.crowdedAt) < crowdedLife && !X("nopatience") {
+	if s.checked.Sub(s.crowdedAt) < crowdedLife {
 		return crowdedPatience
 	}
 	return patience

@@ -36,7 +36,7 @@ func (r *Relay) spent(to mesh.Site, class wire.Class) int {
 // relay has been full, so is the port, or they are more than a relay that has died should take with it.
 func (r *Relay) queued(now time.Time, to mesh.Site, class wire.Class) int {
 	l, spent := r.status[to], r.spent(to, class)
-	if spent == 0 || l.Ends > 0 || float64(spent) > share(l)*patience.Seconds() || Full(r.port, class) || X("nocredit") {
+	if spent == 0 || l.Ends > 0 || float64(spent) > share(l)*patience.Seconds() || Full(r.port, class) {
 		return spent
 	}
 	return min(spent, int(l.Queued)+int(share(l)*max(r.accounts[to].drained.Sub(now), 0).Seconds()))

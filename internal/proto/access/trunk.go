@@ -86,7 +86,7 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 	for r := range s.active(to, avoid) {
 		l, queued := r.status[to], r.queued(s.checked, to, class)
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
-		fits := (queued == 0 || queued < Window(l)) && (X("nogate") || !Full(r.port, class))
+		fits := (queued == 0 || queued < Window(l)) && !Full(r.port, class)
 		tie := s.tieBreak(r)
 		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
 			tie = spread(s.salt+s.picks, r)

@@ -27,7 +27,8 @@ type LaneStatus struct {
 	// Released counts the bytes of this connection that have left the lane's
 	// queue, by class. It wraps.
 	Released [Classes]uint32
-	Queued   uint32 // its bytes that are in that queue now
+	// Queued is those that are in it now.
+	Queued uint32
 }
 
 // Valid implements Limited.

@@ -27,7 +27,7 @@ func (p *Port) follow(info *unix.TCPInfo) {
 		perTrip := float64(info.Snd_cwnd) * float64(info.Snd_mss)
 		ahead = int(min(max(perTrip*float64(aheadTime.Microseconds())/float64(info.Rtt), leastAhead), mostAhead))
 	}
-	if ahead == p.ahead || access.X("noahead") {
+	if ahead == p.ahead {
 		return
 	}
 	rawio.Control(p.conn.Socket(), func(fd int) {

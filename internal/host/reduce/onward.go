@@ -38,6 +38,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 	if hosts.straggles {
 		starved = spent
 	}
+	busy, spent = busy&^o.relieved(sl), spent&^o.relieved(sl)
 	if math.IsInf(toll, 1) {
 		spent = 0
 	}

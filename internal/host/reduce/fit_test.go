@@ -131,7 +131,7 @@ func TestAResultGoesRoundAHostThatIsSpent(t *testing.T) {
 	} {
 		a := leaderOf(Config{}, c.rates...)
 		a.job.planned = true
-		onward, _ := (&Op{attempt: a}).divide(a.now, &slice{owner: anyRoot, trees: c.trees, modes: a.job.plannedModes(), onward: mesh.Below(4)})
+		onward := (&Op{attempt: a}).divide(a.now, &slice{owner: anyRoot, trees: c.trees, modes: a.job.plannedModes(), onward: mesh.Below(4)})
 		if !c.holds(onward) {
 			t.Errorf("when that is %s, it goes on as %b", c.name, onward[:4])
 		}
@@ -141,7 +141,7 @@ func TestAResultGoesRoundAHostThatIsSpent(t *testing.T) {
 func TestOnlyAHostsLatestWordCountsAndNotForEver(t *testing.T) {
 	a, from := leaderOf(Config{}, 0, 0, 0), mesh.Host{Site: 2}
 	for _, said := range []struct{ view, serial, rate, want uint64 }{{1, 2, 5e6, 5e6}, {1, 1, 7e6, 5e6}, {2, 1, 3e6, 3e6}} {
-		m := Message{Kind: kindCapacity, Name: Name{View: said.view}, Body: wire.AppendBool(wire.AppendNumbers(nil, said.serial, said.rate), true)}
+		m := Message{Kind: kindCapacity, Name: Name{View: said.view}, Body: wire.AppendBool(wire.AppendBool(wire.AppendNumbers(nil, said.serial, said.rate), true), false)}
 		if !a.job.Admit(a.now, from, &m) || a.column(a.now, 0).slowest != float64(said.want) {
 			t.Errorf("after %+v, it believes %v", said, a.column(a.now, 0).slowest)
 		}

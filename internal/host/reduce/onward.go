@@ -28,16 +28,12 @@ const leafLoad = 1.2
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
-// It also returns the ranks that the group waits for. Their results yield to no sum, or their cards would be idle early in a step, and full at its end.
-func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet, starved mesh.SiteSet) {
+func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.attempt.job, len(o.attempt.job.sites)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
 	toll, hosts := j.toll(sl), o.attempt.column(now, o.name.Group)
 	// A host that is busy passes on only what it was given. One that is spent may have been given that before it was known.
 	busy, spent := hosts.full(float64(n-1)), hosts.full(leafLoad)
-	if hosts.straggles {
-		starved = spent
-	}
 	busy, spent = busy&^o.relieved(sl), spent&^o.relieved(sl)
 	if math.IsInf(toll, 1) {
 		spent = 0
@@ -82,7 +78,15 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 		}
 		onward[hop[newest]] = onward[hop[newest]].With(mesh.Site(newest))
 	}
-	return onward, starved
+	return onward
+}
+
+// awaited returns the ranks that a group waits for. Their results yield to no sum, or their cards would be idle early in a step, and full at its end.
+func (o *Op) awaited(now time.Time) mesh.SiteSet {
+	if hosts := o.attempt.column(now, o.name.Group); hosts.straggles {
+		return hosts.full(leafLoad)
+	}
+	return 0
 }
 
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.

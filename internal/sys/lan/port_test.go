@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryBatchHasRoomForChunks(t *testing.T) {
-	p := &Port{wake: drive.NewSignal()}
+	p := &Port{ahead: mostAhead, wake: drive.NewSignal()}
 	for i := range 20 {
 		p.Send(wire.With(wire.Header{Kind: wire.KindPacket, Class: wire.Class(i % 2)}, make([]byte, wire.ChunkSize)))
 	}
@@ -21,7 +21,7 @@ func TestEveryBatchHasRoomForChunks(t *testing.T) {
 }
 
 func TestAJobsChunkWaitsForNoQueueOfStreams(t *testing.T) {
-	p := &Port{wake: drive.NewSignal()}
+	p := &Port{ahead: mostAhead, wake: drive.NewSignal()}
 	offer := func(class wire.Class) {
 		p.Send(wire.With(wire.Header{Kind: wire.KindPacket, Class: class}, make([]byte, wire.ChunkSize)))
 	}

@@ -158,7 +158,7 @@ func (c *column) ahead() float64 {
 func (a *Attempt) slowStart(now time.Time, hostsBind bool, latency time.Duration) float64 {
 	j, o := a.job, a.waiting[0]
 	if a.surged.IsZero() {
-		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || !a.large || o.spec.Kind != AllReduce {
+		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || a.endsWithin(2*trialWork) || o.spec.Kind != AllReduce {
 			return 1
 		}
 		a.surged = now

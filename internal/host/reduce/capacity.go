@@ -20,6 +20,8 @@ const (
 	retell = 1.04
 	// It takes two samples to see a queue, so a host says nothing of a step until trialTime after its first chunk.
 	trialTime = 3 * meterEvery / 2
+	// Nor does it of a step that takes the links less than trialWork. A leader waits only in one of twice that, since they reckon it apart.
+	trialWork = 100 * time.Millisecond
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
 	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
@@ -97,7 +99,7 @@ func (a *Attempt) followCapacity(now time.Time) {
 
 // keepsUp reports whether this host has been sending the first chunks of a large step, and has no more waiting than it has just carried.
 func (a *Attempt) keepsUp(now time.Time, ports access.Sample) bool {
-	return !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize && !a.endsWithin(lookahead)
+	return !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize && !a.endsWithin(trialWork)
 }
 
 // tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.

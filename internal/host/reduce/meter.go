@@ -18,7 +18,7 @@ const (
 	meterSpan  = 600 * time.Millisecond
 	leastSpan  = 60 * time.Millisecond
 	leastBytes = 2 * wire.ChunkSize
-	// queueLead is how long a host has been full by the time that its queue is noticed.
+	// queueLead is how long a host may have been full by the time that its queue is noticed.
 	queueLead = 100 * time.Millisecond
 	// Until it has been behind for settleTime, a rate may be low only because chunks are still on their way.
 	settleTime = 400 * time.Millisecond
@@ -112,7 +112,8 @@ func (m *meter) doubt() {
 }
 
 func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
-	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
+	surely := m.behind.Add(queueLead - 3*meterEvery/2) // it may have been idle until the sample before
+	rate, settled := max(m.in.rate(surely), m.out.rate(surely)), now.Sub(m.behind) >= settleTime
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)

@@ -114,6 +114,9 @@ func (m *meter) doubt() {
 func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
 	surely := m.behind.Add(queueLead - 3*meterEvery/2) // it may have been idle until the sample before
 	rate, settled := max(m.in.rate(surely), m.out.rate(surely)), now.Sub(m.behind) >= settleTime
+	if before := now.Add(-meterSpan); m.age < settleTime { // a stall in mid-step looks the same, and must not undo what the host has just carried
+		rate = max(rate, m.in.rate(before), m.out.rate(before))
+	}
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)

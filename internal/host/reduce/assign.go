@@ -116,7 +116,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
+		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free

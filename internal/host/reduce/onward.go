@@ -21,6 +21,8 @@ const (
 	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
+	// lastResort is the toll of an edge that only a member with no other way should take.
+	lastResort = 100
 )
 
 // leafLoad is a little more than the once that a leaf passes each slice. A host with no time for that passes no result on.
@@ -53,6 +55,8 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			at, planned := j.crossing(now, arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			switch {
 			case planned:
+			case j.host.access.Table.Tied(j.sites[newest], j.sites[rank]): // its haul is planned on another link
+				at += lastResort
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:
@@ -105,8 +109,8 @@ func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
-	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
-	if from == j.rank && table[a].Uplink.Out == 0 && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
+	backlog := float64(table.Waiting(a, b)) / l.Capacity
+	if from == j.rank && table[a].Uplink.Out == 0 && !table.Tied(a, b) && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}
 	return max(ready, backlog) + (l.RTT/2 + l.Lag + l.Wait).Seconds()

@@ -20,14 +20,15 @@ const (
 	fullTime = 5 * aheadTime
 )
 
-// follow takes the kernel's word on the connection. It is called by the writer.
-func (p *Port) follow(info *unix.TCPInfo) {
+// follow takes the kernel's word on the connection. It is called by the writer. After a rest the round trip is that of
+// delayed acknowledgements, so a connection is taken for slower only if it has been backed up at two readings.
+func (p *Port) follow(info *unix.TCPInfo, backedUp bool) {
 	ahead := mostAhead
 	if info.Rtt > 0 {
 		perTrip := float64(info.Snd_cwnd) * float64(info.Snd_mss)
 		ahead = int(min(max(perTrip*float64(aheadTime.Microseconds())/float64(info.Rtt), leastAhead), mostAhead))
 	}
-	if ahead == p.ahead {
+	if ahead == p.ahead || (ahead < p.ahead && !backedUp) {
 		return
 	}
 	rawio.Control(p.conn.Socket(), func(fd int) {

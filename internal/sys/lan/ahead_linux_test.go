@@ -18,11 +18,12 @@ func chunk() *wire.Frame {
 func TestASlowConnectionIsGivenOneChunkAtATime(t *testing.T) {
 	for _, c := range []struct {
 		trip          time.Duration
+		backedUp      bool
 		batch, unsent int
-	}{{100 * time.Microsecond, 4, maxUnsent}, {50 * time.Millisecond, 1, 4800}} {
+	}{{100 * time.Microsecond, true, 4, maxUnsent}, {50 * time.Millisecond, false, 4, maxUnsent}, {50 * time.Millisecond, true, 1, 4800}} {
 		conn, _ := attach(t)
 		port := NewPort(conn)
-		port.follow(&unix.TCPInfo{Snd_cwnd: 40, Snd_mss: 1500, Rtt: uint32(c.trip.Microseconds())})
+		port.follow(&unix.TCPInfo{Snd_cwnd: 40, Snd_mss: 1500, Rtt: uint32(c.trip.Microseconds())}, c.backedUp)
 		for range 8 {
 			port.Send(chunk())
 		}

@@ -79,7 +79,7 @@ func (p *Port) measure() {
 	r := reading{at: time.Now(), delivered: info.Delivered, resent: info.Total_retrans - info.Dsack_dups}
 	r.refused = time.Duration(info.Rwnd_limited) * time.Microsecond
 	r.trip = time.Duration(info.Rtt) * time.Microsecond
-	p.follow(&info)
+	p.follow(&info, info.Notsent_bytes > 0 && p.gauge.last.wait > 0)
 	if info.Notsent_bytes > 0 {
 		windows := 1 + float64(info.Notsent_bytes)/max(float64(info.Snd_cwnd)*float64(info.Snd_mss), 1)
 		r.wait = time.Duration(windows*float64(info.Rtt)) * time.Microsecond

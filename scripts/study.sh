@@ -26,7 +26,7 @@ else
 	busy-relays) shape=(-shrink 100 -relays 8 -hosts 2 -lane 10) ;;
 	packet-bound) shape=(-shrink 25 -relays 4 -hosts 2 -lane 80) ;;
 	metros) shape=(-shrink 50 -relays 2 -hosts 1) ;;
-	bond | congested-routes | flow-limit | shaped-udp | sprayed) shape=(-shrink 100 -relays 2 -hosts 1) ;;
+	billed | bond | congested-routes | flow-limit | shaped-udp | sprayed) shape=(-shrink 100 -relays 2 -hosts 1) ;;
 	uneven-machines) shape=(-shrink 25 -relays 10 -hosts 7 -lane 32) ;;
 	hot-shards) shape=(-shrink 50 -relays 4 -hosts 5 -lane 40) ;;
 	relay-only-site*) shape=(-shrink 25 -relays 2 -hosts 2 -lane 200) ;;

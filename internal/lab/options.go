@@ -129,9 +129,14 @@ func (s *Setup) clusterOptions(sc *scenario.Scenario) cluster.Options {
 		Scenario: sc, Network: s.Network, Name: s.Name, Binary: s.Binary, LogDir: s.LogDir,
 		Configure: func(file *config.Cluster) {
 			file.Paths, file.Lanes, file.LaneMbps = s.Paths, s.Lanes, s.LaneMbps
-			if s.Share != nil {
-				for _, link := range sc.Links {
-					file.Caps = append(file.Caps, config.Cap{From: link.From, To: link.To, Share: s.Share})
+			file.MaxSlowdown = sc.MaxSlowdown
+			for _, link := range sc.Links {
+				limit := config.Cap{From: link.From, To: link.To, Share: s.Share}
+				if link.CostPerGB > 0 {
+					limit.CostPerGB = &link.CostPerGB
+				}
+				if limit.Share != nil || limit.CostPerGB != nil {
+					file.Caps = append(file.Caps, limit)
 				}
 			}
 		},

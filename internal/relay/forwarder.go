@@ -34,6 +34,7 @@ type Stats struct {
 	Dropped     [Drops]uint64
 	Sent        []uint64  // bytes handed to each site's lane
 	Link        mesh.Sent // bytes that all its lanes gave to their links
+	Spent       float64   // what those bytes cost, at the prices of their time
 	Delivered   uint64    // bytes handed to hosts
 	Accusations uint64    // times that it has found a sibling ill
 	Queued      int       // bytes waiting for lanes

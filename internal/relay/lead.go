@@ -261,8 +261,10 @@ func (ld *lead) siteRow(now time.Time) mesh.Row {
 			endings = append(endings, endingsOf(report)...)
 			ld.records.copyWills(report.Row.Wills)
 			row.Sent.Add(report.Row.Sent)
+			row.Spent += report.Row.Spent
 		}
 	}
+	row.Tariff = mesh.TariffOf(ld.cfg.Policies)
 	row.Ended, _ = rankEndings(endings)
 	// Those that the lead cannot hear are not listed, but their lanes count.
 	ld.passed = slices.DeleteFunc(ld.passed, func(p passedReport) bool {

@@ -266,6 +266,7 @@ func (m *member) ownReport(now time.Time) wire.Report {
 		}
 	}
 	ended, ages := m.records.ended(now)
+	row.Spent = mesh.MoneyOf(m.fw.stats.Spent)
 	row.Sent, row.Ended, row.Wills = m.fw.stats.Link, ended, m.records.wills(now)
 	row.Restarted = m.records.restarted()
 	row.Work.Diagnoses, row.Work.Revision = m.Findings.Standing(now), m.Revision

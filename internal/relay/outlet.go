@@ -263,6 +263,7 @@ func (o *Outlet) Return(now time.Time, f *wire.Frame) {
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.fw.stats.Link.Add(s.Sent)
+	o.fw.stats.Spent += float64(s.Sent.Total()) / mesh.Gigabyte * o.policy().Price
 	o.delivered.bytes += s.Delivered
 	o.fates.report(s)
 	o.keep(now, s.Feedback)

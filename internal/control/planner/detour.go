@@ -112,14 +112,14 @@ func (g *jobGraph) cheapestPaths(cost []float64, paths []via) (work int) {
 	return n * (4*(g.outside.Len()+1)*g.net.sites + 60*n)
 }
 
-// linkCosts returns what each link costs a path: its rows' prices, its toll, and a part of what its delay may add to a tree's height.
-func (g *jobGraph) linkCosts(cost []float64, price func(row int) float64, depth func(l int) float64) []float64 {
+// linkCosts returns what each link costs a path: its rows' prices, its toll, its money, and a part of what its delay may add to a tree's height.
+func (g *jobGraph) linkCosts(cost []float64, price func(row int) float64, depth func(l int) float64, perMoney float64) []float64 {
 	cost = cost[:0]
 	edges := float64(g.nodes() - 1)
 	for l, rows := range g.limits.rowsOf {
 		sum := math.Inf(1)
 		if rows != nil && g.net.up[l] {
-			sum = (hopToll/2 + depth(l)) / edges
+			sum = (hopToll/2+depth(l))/edges + perMoney*g.net.priceAlong(route{l})
 			for _, row := range rows {
 				sum += price(row)
 			}
@@ -164,7 +164,10 @@ func (g *jobGraph) publishEdges(flows []flow) []mesh.Route {
 		pairs[e] = demand{from: int(g.sites[e/g.nodes()]), to: int(g.sites[e%g.nodes()])}
 	}
 	members := mesh.SetOf(g.sites...)
-	edges := slices.DeleteFunc(publishRoutes(g.net, pairs, g.limits.fill(flows)), func(r mesh.Route) bool {
+	if g.net.price == nil { // or a dear path would get all that it has room for
+		flows = g.limits.fill(flows)
+	}
+	edges := slices.DeleteFunc(publishRoutes(g.net, pairs, flows), func(r mesh.Route) bool {
 		return !slices.ContainsFunc(r.Paths, func(p mesh.Path) bool { return mesh.SetOf(p.Via...)&^members != 0 })
 	})
 	return edges[:min(len(edges), maxEdges)]

@@ -154,7 +154,7 @@ func TestAForestFindsDetours(t *testing.T) {
 		h := newHarness(t, len(table), set)
 		k := h.run(table, 500*time.Millisecond).Packings[0]
 		g := newJobGraph(h.estimator.update(h.now, table), set, nil, mesh.Below(len(table))&^set)
-		exact := g.rateOf(pairUp(g, newPackProgram(g, nil, nil).solve(new(simplex.Budget(math.MaxInt)))))
+		exact := g.rateOf(pairUp(g, newPackProgram(g, nil, thrift{}, nil).solve(new(simplex.Budget(math.MaxInt)))))
 		share := carriedRate(table, k) / exact
 		if !g.large() || share < 0.88 {
 			t.Errorf("%d members: %.3f of the exact rate", members, share)

@@ -39,7 +39,7 @@ func freshRows(table mesh.Table, sites int) mesh.Table {
 		}
 		copy(row.Links, table[s].Links)
 		copy(row.Work.To, table[s].Work.To)
-		row.Work.Jobs, row.Ties = table[s].Work.Jobs, table[s].Ties
+		row.Work.Jobs, row.Ties, row.Tariff = table[s].Work.Jobs, table[s].Ties, table[s].Tariff
 		row.Uplink = mesh.Uplink{Out: plausibleRate(table[s].Uplink.Out), In: plausibleRate(table[s].Uplink.In)}
 		row.Links[s], row.Work.To[s] = mesh.Link{}, mesh.Backlog{}
 		for i := range row.Links {
@@ -94,6 +94,7 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
 	net.bottlenecks = slices.Clone(e.uplinks)
 	net.addHauls(rows.Hauls())
+	net.addPrices(rows)
 	return net
 }
 

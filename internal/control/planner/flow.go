@@ -44,12 +44,19 @@ type flowProgram struct {
 	cheapest []flow    // by demand; a demand with no route has none and is ignored
 }
 
-func newFlowProgram(net *network, demands []demand) *flowProgram {
+// newFlowProgram takes a thrift that has a rate, or none.
+func newFlowProgram(net *network, demands []demand, t thrift) *flowProgram {
 	p := &flowProgram{net: net, demands: demands, limits: net.limitsOf(net.up), cost: make([]float64, len(net.up))}
 	for l := range p.cost {
-		p.cost[l] = hopCost + delayCost*net.delay[l]
+		p.cost[l] = hopCost + delayCost*net.delay[l] + t.weight*net.priceAlong(route{l})
 	}
-	p.lp = simplex.New(append(slices.Clone(p.limits.capacity), make([]float64, len(demands))...))
+	rows, worth := append(slices.Clone(p.limits.capacity), make([]float64, len(demands))...), 1.0
+	var pace []simplex.Entry
+	if t.rate > 0 {
+		pace, worth = append(pace, simplex.Entry{Row: len(rows), Coef: 1}), t.paceWorth
+		rows = append(rows, t.rate/p.limits.unit)
+	}
+	p.lp = simplex.New(rows)
 	total := 0.0
 	p.eachShortest(p.cost, func(d int, routes *shortest) {
 		p.cheapest = append(p.cheapest, flow{demand: d, route: routes.routeTo(demands[d].to)})
@@ -57,13 +64,12 @@ func newFlowProgram(net *network, demands []demand) *flowProgram {
 			total += demands[d].bytes
 		}
 	})
-	var pace []simplex.Entry
 	for d, f := range p.cheapest {
 		if f.route != nil {
 			pace = append(pace, simplex.Entry{Row: p.demandRow(d), Coef: demands[d].bytes / total})
 		}
 	}
-	p.lp.Add(1, pace)
+	p.lp.Add(worth, pace)
 	p.flows = append(p.flows, flow{}) // the pace's column
 	for d, f := range p.cheapest {
 		if f.route != nil {

@@ -130,21 +130,23 @@ func (g *jobGraph) width(ph phase, v int) float64 {
 
 // tender is the state of one forest's improvement. Its figures are by row, unless they say otherwise.
 type tender struct {
-	graph  *jobGraph
-	rows   [][]int   // by edge: those that its own route uses
-	queued []float64 // before the forest's work; times are over that of the last row at the start
-	each   []float64 // the time that one tree's edge adds
-	edges  []float64 // how many use it
-	price  []float64 // of one more
-	paths  []via     // by edge: the cheapest, lately
-	costs  []float64 // scratch for finding those
-	steady float64   // the time that the forest took at the start, with nothing queued
+	graph    *jobGraph
+	rows     [][]int   // by edge: those that its own route uses
+	queued   []float64 // before the forest's work; times are over that of the last row at the start
+	each     []float64 // the time that one tree's edge adds
+	edges    []float64 // how many use it
+	price    []float64 // of one more
+	paths    []via     // by edge: the cheapest, lately
+	costs    []float64 // scratch for finding those
+	perMoney float64   // what spending one more weighs, where the mean tree's time weighs 1
+	steady   float64   // the time that the forest took at the start, with nothing queued
 }
 
 // tend evens out when the rows finish bytes of work, after the seconds that are queued on each; queued may be nil.
 // It reports whether more would gain nothing.
-func tend(g *jobGraph, trees []pairing, queued []float64, bytes float64, budget *simplex.Budget) (converged bool) {
+func tend(g *jobGraph, trees []pairing, queued []float64, bytes, perMoney float64, budget *simplex.Budget) (converged bool) {
 	t, n := newTender(g, trees, queued, bytes), g.nodes()
+	t.perMoney = perMoney
 	costs := [phases]*treeCosts{newTreeCosts(n), newTreeCosts(n)}
 	for ph, c := range costs {
 		for i := range c.depth {
@@ -237,7 +239,7 @@ func (t *tender) finish() float64 { return math.Pow(t.cost(), 1/float64(1<<steep
 func (t *tender) findPaths(scale float64) int {
 	g := t.graph
 	depth := func(l int) float64 { return forestHeightCost * (g.net.delay[l] + forestHopDelay + g.sending(l)) }
-	t.costs = g.linkCosts(t.costs, func(row int) float64 { return t.price[row] * scale }, depth)
+	t.costs = g.linkCosts(t.costs, func(row int) float64 { return t.price[row] * scale }, depth, t.perMoney)
 	return g.cheapestPaths(t.costs, t.paths) + 15*len(t.costs) + 350*len(t.paths)
 }
 
@@ -268,7 +270,7 @@ func (t *tender) bestPath(e int, held via, scale float64) (best via, price float
 		if i > 0 && v == held {
 			continue
 		}
-		offer := t.priceOn(e, v) * scale
+		offer := t.priceOn(e, v)*scale + t.perMoney*g.net.priceAlong(g.route(e, v))
 		if v != 0 {
 			offer += g.toll(g.route(e, v))
 		}
@@ -303,7 +305,7 @@ func (t *tender) improve(h *half, costs *treeCosts, scale float64) {
 		for u := range n {
 			e := g.edge(h.phase, v, u)
 			if !g.hasDetours() {
-				costs.edge[v*n+u] = t.priceOn(e, 0) * scale
+				costs.edge[v*n+u] = t.priceOn(e, 0)*scale + t.perMoney*g.net.priceAlong(g.routes[e])
 				continue
 			}
 			var held via

@@ -58,8 +58,13 @@ func (n *network) carriers(job mesh.SiteSet) map[int]int {
 			continue
 		}
 		carrier := links[first]
-		for _, l := range links[first+1:] {
-			if from, to := l/n.sites, l%n.sites; usable(l) && ample(from, carrier/n.sites, out[from]) && ample(carrier%n.sites, to, in[to]) {
+		for _, l := range links {
+			if n.price != nil && usable(l) && n.price[l] < n.price[carrier] {
+				carrier = l
+			}
+		}
+		for _, l := range links {
+			if from, to := l/n.sites, l%n.sites; l != carrier && usable(l) && ample(from, carrier/n.sites, out[from]) && ample(carrier%n.sites, to, in[to]) {
 				carriers[l] = carrier
 			}
 		}

@@ -16,6 +16,8 @@ type network struct {
 	lastUp   [mesh.MaxSites]mesh.SiteSet // as each site's row says, however old it is
 	capacity []float64                   // by link, positive; for a link that is down, a guess
 	delay    []float64                   // by link: one way, with no queue
+	price    []float64                   // by link: of a gigabyte; nil if none has one
+	slowdown float64                     // the share by which work may take longer so as to cost less
 
 	// bottlenecks are what sets of links can carry together; 0 for no limit. Those are each site's links out, then each one's links in, and then hauls.
 	bottlenecks []float64

@@ -30,24 +30,37 @@ type weighted struct {
 //	            pace ≤ Σ reduce trees
 //
 // where committed is the bytes already bound for a link for each byte of work.
+// Under prices, a thrift adds one more row.
 // Trees are added, each edge with its cheapest path, as the prices of the links make them attractive.
 type packProgram struct {
 	graph      *jobGraph
 	lp         *simplex.Problem
 	trees      []half // by column
 	heightCost float64
+	thrift     thrift
 	paths      []via // by edge: the cheapest at the present prices
 }
 
 // newPackProgram starts from the warm trees that the graph still holds.
 // committed is by row of the graph's limits, or nil.
-func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
-	p := &packProgram{graph: g, paths: make([]via, len(g.routes)), lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
+func newPackProgram(g *jobGraph, committed []float64, t thrift, warm []half) *packProgram {
+	rows := append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...)
+	if t != (thrift{}) {
+		rows = append(rows, t.rate/g.limits.unit)
+	}
+	p := &packProgram{graph: g, thrift: t, paths: make([]via, len(g.routes)), lp: simplex.New(rows)}
 	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
 	for row, bytes := range committed {
 		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
 	}
-	p.lp.Add(1, pace)
+	switch {
+	case t.rate > 0:
+		p.lp.Add(t.paceWorth, append(pace, simplex.Entry{Row: p.thriftRow(), Coef: 1}))
+	case t.weight > 0:
+		p.lp.Add(1, append(pace, simplex.Entry{Row: p.thriftRow(), Coef: -t.budget * t.weight}))
+	default:
+		p.lp.Add(1, pace)
+	}
 	p.trees = append(p.trees, half{}) // the pace's column
 
 	// However long the links, delay must never outweigh sending at all.
@@ -69,6 +82,16 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 func (p *packProgram) rootRow(root int) int { return len(p.graph.limits.capacity) + root }
 func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) }
 
+func (p *packProgram) thriftRow() int { return p.paceRow() + 1 }
+
+// perMoney returns what the solution loses by spending one more.
+func (p *packProgram) perMoney() float64 {
+	if p.thrift.rate > 0 || p.thrift.weight == 0 {
+		return p.thrift.weight
+	}
+	return p.thrift.weight * p.lp.Price(p.thriftRow())
+}
+
 func (p *packProgram) add(h half) {
 	g := p.graph
 	entries := make([]simplex.Entry, 0, g.nodes()+1)
@@ -79,6 +102,11 @@ func (p *packProgram) add(h half) {
 		if h.via[v] != 0 {
 			cost += g.toll(r)
 		}
+	}
+	if money := p.thrift.weight * g.priceOf(&h); p.thrift.rate > 0 {
+		cost += money
+	} else if money > 0 {
+		entries = append(entries, simplex.Entry{Row: p.thriftRow(), Coef: money})
 	}
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
@@ -106,7 +134,7 @@ func (p *packProgram) solve(budget *simplex.Budget) []weighted {
 		mix := p.mix()
 		if g := p.graph; g.hasDetours() {
 			depth := func(l int) float64 { return p.heightCost * (g.net.delay[l] + hopDelay) }
-			budget.Spend(g.cheapestPaths(g.linkCosts(nil, p.lp.Price, depth), p.paths))
+			budget.Spend(g.cheapestPaths(g.linkCosts(nil, p.lp.Price, depth, p.perMoney()), p.paths))
 		}
 		for ph := range phases {
 			improving = p.addAttractive(ph, costs, mix, budget) || improving
@@ -152,7 +180,7 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 			costs.edge[i] = math.Inf(1)
 			continue
 		}
-		costs.edge[i] = g.limits.price(p.lp, r)
+		costs.edge[i] = g.limits.price(p.lp, r) + p.perMoney()*g.net.priceAlong(r)
 		if p.paths[e] != 0 {
 			costs.edge[i] += g.toll(r)
 		}

@@ -33,8 +33,9 @@ type packer struct {
 
 	detours []detour     // those in force
 	edges   []mesh.Route // as they are published
-	fastest solution     // on the edges' own routes and those detours
+	fastest solution     // on the edges' own routes and those detours; under prices, the thrifty mix
 	open    solution     // on any paths
+	thrifty thrifty      // under prices
 
 	corrected []pairing // the latest mix that allowed for backlog
 }
@@ -59,15 +60,21 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 	if correct {
 		searches++
 	}
-	g := newJobGraph(net, p.sites, p.detours, 0)
-	budget -= p.fastest.update(g, p.corrected, budget/simplex.Budget(searches))
+	var g *jobGraph
+	var fastestCost float64
 	p.edges = nil
-	if outside != 0 {
-		open := newJobGraph(net, p.sites, nil, outside)
-		budget -= p.open.update(open, p.fastest.mix, budget/simplex.Budget(searches-1))
-		g = p.chooseDetours(g, open)
+	if net.price != nil && p.sites.Len() > 1 {
+		g, fastestCost = p.economise(net, outside, correct, &budget)
+	} else {
+		g, p.thrifty = newJobGraph(net, p.sites, p.detours, 0), thrifty{}
+		budget -= p.fastest.update(g, p.corrected, budget/simplex.Budget(searches))
+		if outside != 0 {
+			open := newJobGraph(net, p.sites, nil, outside)
+			budget -= p.open.update(open, p.fastest.mix, budget/simplex.Budget(searches-1))
+			g = p.chooseDetours(g, open)
+		}
 	}
-	mix, rate := p.fastest.mix, g.rateOf(p.fastest.mix)
+	mix, rate, cost := p.fastest.mix, g.rateOf(p.fastest.mix), g.costOf(p.fastest.mix)
 	if correct {
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
@@ -82,6 +89,9 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		Edges:   p.edges,
 		Rate:    rate,
 		Latency: time.Duration(g.latencyOf(mix) * float64(time.Second)),
+		Cost:    mesh.MoneyOf(cost),
+
+		FastestCost: mesh.MoneyOf(fastestCost),
 	}
 }
 
@@ -92,10 +102,15 @@ func (p *packer) chooseDetours(g, open *jobGraph) *jobGraph {
 		g = newJobGraph(g.net, p.sites, detoursOf(open, p.open.mix), 0)
 		p.fastest = solution{graph: g, mix: slices.Clone(p.open.mix)}
 	}
+	p.keepDetours(g)
+	return g
+}
+
+// keepDetours puts in force those that the mix uses.
+func (p *packer) keepDetours(g *jobGraph) {
 	flows, detours := g.edgeFlows(p.fastest.mix)
 	slices.SortFunc(detours, func(a, b detour) int { return cmp.Or(cmp.Compare(a.edge, b.edge), cmp.Compare(a.via, b.via)) })
 	p.detours, p.edges = detours, g.publishEdges(flows)
-	return g
 }
 
 // detoursOf lists all that a mix takes.
@@ -135,9 +150,9 @@ func (s *solution) update(g *jobGraph, others []pairing, budget simplex.Budget) 
 		s.mix = pairUp(g, nil)
 	case g.large():
 		s.mix = replant(g, s.mix)
-		s.converged = tend(g, s.mix, nil, 1, &left)
+		s.converged = tend(g, s.mix, nil, 1, 0, &left)
 	default:
-		s.mix = pairUp(g, newPackProgram(g, nil, treesOf(s.mix, others)).solve(&left))
+		s.mix = pairUp(g, newPackProgram(g, nil, thrift{}, treesOf(s.mix, others)).solve(&left))
 		s.converged = !left.Spent()
 	}
 	return budget - left
@@ -160,8 +175,19 @@ func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
 }
 
 // typical returns the backlog of the median link, or of the median uplink if that is more.
-func (g *jobGraph) typical(queued []float64) (seconds float64) {
-	for _, kind := range [][]float64{queued[:g.limits.links], queued[g.limits.links:]} {
+// Under prices, those that the mix hardly loads do not count.
+func (g *jobGraph) typical(queued, load []float64) (seconds float64) {
+	var busiest float64
+	for row, capacity := range g.limits.capacity {
+		busiest = max(busiest, load[row]/capacity)
+	}
+	var kinds [2][]float64
+	for row, capacity := range g.limits.capacity {
+		if kind := min(row/g.limits.links, 1); g.net.price == nil || load[row]/capacity > busiest/2 {
+			kinds[kind] = append(kinds[kind], queued[row])
+		}
+	}
+	for _, kind := range kinds {
 		if len(kind) > 0 {
 			seconds = max(seconds, slices.Sorted(slices.Values(kind))[len(kind)/2])
 		}
@@ -174,20 +200,20 @@ func (g *jobGraph) typical(queued []float64) (seconds float64) {
 func (p *packer) findCorrected(g *jobGraph, queued []float64, bytes, rate float64, budget *simplex.Budget) []pairing {
 	// A link with more backlog than the new work will take sets the makespan by itself, and
 	// would leave the mix free to be slow elsewhere. So count it as just full when the typical link is.
-	level := g.typical(queued) + bytes/rate
+	level := g.typical(queued, g.loadOf(p.fastest.mix)) + bytes/rate
 	committed := make([]float64, len(queued))
 	for row, seconds := range queued {
 		committed[row] = min(seconds, level)
 	}
 	if g.large() {
 		mix := slices.Clone(p.fastest.mix)
-		tend(g, mix, committed, bytes, budget)
+		tend(g, mix, committed, bytes, p.thrifty.perMoney, budget)
 		return mix
 	}
 	for row, capacity := range g.limits.capacity {
 		committed[row] = committed[row] * capacity * g.limits.unit / bytes
 	}
-	mix := pairUp(g, newPackProgram(g, committed, treesOf(p.fastest.mix, p.corrected)).solve(budget))
+	mix := pairUp(g, newPackProgram(g, committed, g.within(p.fastest.mix), treesOf(p.fastest.mix, p.corrected)).solve(budget))
 	if budget.Spent() { // cut short, it may be worse than what was there
 		for _, other := range [][]pairing{p.fastest.mix, p.corrected} {
 			if g.holdsAll(other) && g.finishTime(other, queued, bytes) < g.finishTime(mix, queued, bytes) {

@@ -9,6 +9,7 @@
 //
 //	estimate.go              the table becomes a network of believed capacities, which with uplinks and hauls (haul.go) are the limits (limits.go)
 //	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go), their detours (detour.go) and a ring (ring.go)
+//	thrift.go                where links have prices, the cheapest trees that are fast enough
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain
 package planner

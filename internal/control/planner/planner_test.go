@@ -243,7 +243,7 @@ func ringScore(net *network, order []mesh.Site, budget *simplex.Budget) (score f
 		return 0, false
 	}
 	demands := ringDemands(order)
-	flows := newFlowProgram(net, demands).solve(nil, budget)
+	flows := newFlowProgram(net, demands, thrift{}).solve(nil, budget)
 	rates, lap := totals(flows, len(demands)), 0.0
 	for _, f := range flows {
 		lap += f.route.along(net.delay) * f.rate / rates[f.demand]

@@ -37,7 +37,7 @@ const (
 type router struct {
 	demands  []demand
 	flows    []flow
-	capacity []float64 // by link, when the flows were chosen
+	net      *network // when the flows were chosen
 	routes   []mesh.Route
 	warm     []route // of the latest solution, adopted or not
 	solvedAt time.Time
@@ -59,7 +59,7 @@ func (r *router) plan(now time.Time, net *network, demands []demand, busy bool, 
 		r.warm = append(r.warm, f.route)
 	}
 	if r.outdated(net, demands, flows) {
-		r.demands, r.flows, r.capacity = demands, flows, net.capacity
+		r.demands, r.flows, r.net = demands, flows, net
 		r.routes = publishRoutes(net, demands, flows)
 	}
 	return r.routes
@@ -68,13 +68,13 @@ func (r *router) plan(now time.Time, net *network, demands []demand, busy bool, 
 // outdated reports whether the best flows are worth a change of routes.
 func (r *router) outdated(net *network, demands []demand, best []flow) bool {
 	sameService := func(a, b float64) bool { return (a > 0) == (b > 0) }
-	if !slices.EqualFunc(r.demands, demands, samePair) ||
+	if r.net == nil || !net.sameTariff(r.net) || !slices.EqualFunc(r.demands, demands, samePair) ||
 		!slices.EqualFunc(totals(r.flows, len(demands)), totals(best, len(demands)), sameService) {
 		return true
 	}
 	for _, f := range slices.Concat(r.flows, best) {
 		for _, l := range f.route {
-			if !net.up[l] || math.Abs(math.Log(net.capacity[l]/r.capacity[l])) > capacityDrift {
+			if !net.up[l] || math.Abs(math.Log(net.capacity[l]/r.net.capacity[l])) > capacityDrift {
 				return true
 			}
 		}
@@ -82,7 +82,7 @@ func (r *router) outdated(net *network, demands []demand, best []flow) bool {
 	lim := net.limitsOf(net.up)
 	heldLast, heldSum := finishTimes(lim.fill(r.flows), demands)
 	bestLast, bestSum := finishTimes(best, demands)
-	return heldLast > bestLast*(1+routeGain) || heldSum > bestSum*(1+elasticGain)
+	return heldLast > bestLast*(1+routeGain) || heldSum > bestSum*(1+elasticGain) || net.bill(r.flows, demands) > net.bill(best, demands)*(1+routeGain)
 }
 
 // bestFlows minimises the makespan of the demands, then lets the pairs that
@@ -91,8 +91,11 @@ func bestFlows(net *network, demands []demand, warm []route, budget *simplex.Bud
 	if len(demands) == 0 {
 		return nil
 	}
-	program := newFlowProgram(net, demands)
+	program := newFlowProgram(net, demands, thrift{})
 	flows := program.solve(warm, budget)
+	if net.price != nil {
+		return prune(cheapestFlows(net, demands, flows, budget), len(demands))
+	}
 	flows = spread(net, &program.limits, demands, flows, program.alternatives(flows))
 	for range leftoverRounds {
 		extra := leftoverFlows(net, &program.limits, demands, flows, budget)
@@ -139,7 +142,7 @@ func leftoverFlows(net *network, lim *limits, demands []demand, flows []flow, bu
 			}
 		}
 	}
-	extra := newFlowProgram(&left, elastic).solve(nil, budget)
+	extra := newFlowProgram(&left, elastic, thrift{}).solve(nil, budget)
 	for i, f := range extra {
 		extra[i].demand = original[f.demand]
 	}

@@ -325,7 +325,7 @@ func (m *stepModel) floor() float64 {
 		net := newEstimator(len(mean)).update(epoch, mean)
 		g, budget := newJobGraph(net, mesh.Below(len(mean)), nil, 0), planBudget(mesh.MaxSites)
 		clear(g.delay)
-		floor = modelGradient / g.rateOf(pairUp(g, newPackProgram(g, nil, nil).solve(&budget)))
+		floor = modelGradient / g.rateOf(pairUp(g, newPackProgram(g, nil, thrift{}, nil).solve(&budget)))
 	}
 	return floor
 }

@@ -21,6 +21,8 @@ const (
 	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
+	// dearToll is added where the edge costs more money than the planned one, so that it is taken only round a link that has collapsed.
+	dearToll = 2.0
 	// lastResort is the toll of an edge that only a member with no other way should take.
 	lastResort = 100
 )
@@ -56,6 +58,8 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			case planned:
 			case j.host.access.Table.Tied(j.sites[newest], j.sites[rank]): // its haul is planned on another link
 				at += lastResort
+			case j.dearer(now, newest, rank, int(sl.trees.Spread[rank])):
+				at += toll + draining + dearToll
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:
@@ -91,6 +95,12 @@ func (j *Job) toll(sl *slice) float64 {
 		return math.Inf(1)
 	}
 	return usualToll
+}
+
+// dearer reports whether a result costs more to send to a rank from one holder than from its planned parent.
+func (j *Job) dearer(now time.Time, from, to, planned int) bool {
+	table := j.scheduler.Table(now)
+	return table.Price(j.sites[from], j.sites[to]) > table.Price(j.sites[planned], j.sites[to])
 }
 
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.

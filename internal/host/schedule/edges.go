@@ -52,21 +52,29 @@ func (s *Scheduler) Table(now time.Time) mesh.Table {
 func withEdges(measured mesh.Table, edges []mesh.Route) mesh.Table {
 	table := slices.Clone(measured)
 	for i := range table {
-		table[i].Links = slices.Clone(table[i].Links)
+		table[i].Links, table[i].Tariff.Prices = slices.Clone(table[i].Links), slices.Clone(table[i].Tariff.Prices)
 	}
 	for _, e := range edges {
 		var edge mesh.Link
-		var rtt, lag, wait float64
+		var rtt, lag, wait, price float64
 		for _, p := range e.Paths {
 			path := asLink(measured, p.Sites(e.From, e.To))
 			if rate := min(p.Rate, path.Capacity); path.Up && rate > 0 {
 				edge.Up, edge.Capacity = true, edge.Capacity+rate
 				rtt, lag, wait = rtt+rate*float64(path.RTT), lag+rate*float64(path.Lag), wait+rate*float64(path.Wait)
+				price += rate * measured.PriceAlong(p.Sites(e.From, e.To))
 			}
 		}
 		if edge.Up {
 			edge.RTT, edge.Lag, edge.Wait = time.Duration(rtt/edge.Capacity), time.Duration(lag/edge.Capacity), time.Duration(wait/edge.Capacity)
 			table[e.From].Links[e.To] = edge
+			if tariff := &table[e.From].Tariff; price > 0 || int(e.To) < len(tariff.Prices) {
+				if len(tariff.Prices) == 0 {
+					tariff.Slowdown = math.MaxUint32 // which leaves it to the sites that have prices of their own
+				}
+				tariff.Prices = mesh.Pad(tariff.Prices, len(table))
+				tariff.Prices[e.To] = mesh.MoneyOf(price / edge.Capacity)
+			}
 		}
 	}
 	return table
@@ -124,7 +132,8 @@ func improviseEdges(table mesh.Table, sites []mesh.Site) []mesh.Route {
 				cheapest = mesh.CheapestFrom(e.From, mesh.Below(n)&^members, n, slowness)
 			}
 			vias[i], pipes[i] = cheapest.Via(e.To), nil
-			if len(vias[i]) > 0 {
+			dearer := table.Up(e.From, e.To) && table.PriceAlong(mesh.Path{Via: vias[i]}.Sites(e.From, e.To)) > table.Price(e.From, e.To)
+			if len(vias[i]) > 0 && !dearer { // only the planner can weigh the time that it saves
 				pipes[i] = pipesOf(table, mesh.Path{Via: vias[i]}.Sites(e.From, e.To))
 			}
 			for _, p := range pipes[i] {

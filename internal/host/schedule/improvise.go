@@ -22,7 +22,12 @@ const (
 // after the parts before it: far cruder than the planner, and far less work.
 func improvise(old *mesh.Packing, table mesh.Table) *mesh.Packing {
 	sites := old.Sites.Sites()
-	links := newTolls(table, sites, old.Rate*improviseHorizon/improviseParts)
+	rate := old.Rate
+	if _, priced := table.Slowdown(); priced { // the slowdown is of the greatest rate, and an old plan's is not that
+		rate = guess(table, old.Sites).Rate
+	}
+	links := newTolls(table, sites, rate*improviseHorizon/improviseParts)
+	links.weighMoney()
 	bySite := func(ranks []mesh.Site) (parents []mesh.Site) {
 		for site := range mesh.Site(len(table)) {
 			parents = append(parents, site)
@@ -55,6 +60,7 @@ func improvise(old *mesh.Packing, table mesh.Table) *mesh.Packing {
 type tolls struct {
 	network
 	toll, growth []float64 // by pipe
+	perMoney     float64
 }
 
 func newTolls(table mesh.Table, sites []mesh.Site, part float64) *tolls {
@@ -68,6 +74,28 @@ func newTolls(table mesh.Table, sites []mesh.Site, part float64) *tolls {
 		t.toll, t.growth = append(t.toll, math.Exp(queued/steepness)*(growth-1)), append(t.growth, growth)
 	}
 	return t
+}
+
+// weighMoney makes the mean price weigh as much as the toll of a busy link that is full until the latest time allowed. Cheap links
+// then fill up to that time before dear ones are used.
+func (t *tolls) weighMoney() {
+	var price, priced float64
+	var tolls []float64
+	for _, e := range t.edges {
+		if e.price > 0 {
+			price, priced = price+e.price, priced+1
+		}
+		if e.hops > 0 && t.pipes[e.pipes[0]].capacity > 0 {
+			tolls = append(tolls, t.toll[e.pipes[0]])
+		}
+	}
+	if priced == 0 || len(tolls) == 0 {
+		return
+	}
+	const mostSlowdown = 30 // so that the weight stays finite
+	allowed := improviseHorizon * (1 + min(t.slowdown, mostSlowdown))
+	slices.Sort(tolls)
+	t.perMoney = tolls[len(tolls)*4/5] * math.Exp(allowed/steepness) * priced / price
 }
 
 // cheapest returns the least that each rank could pay for a parent.
@@ -124,7 +152,7 @@ func (t *tolls) price(e *edge) (sum float64) {
 	for _, p := range e.pipes {
 		sum += t.toll[p]
 	}
-	return sum * float64(e.hops)
+	return sum*float64(e.hops) + t.perMoney*e.price
 }
 
 func (t *tolls) load(parents []mesh.Site, inward bool) {

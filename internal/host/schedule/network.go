@@ -13,6 +13,9 @@ type network struct {
 	ranks int
 	pipes []pipe
 	edges []edge // by pair of ranks
+
+	slowdown float64 // that the operator allows, to save money
+	priced   bool
 }
 
 // pipe is a link, a haul, or one direction of a site's uplink.
@@ -25,11 +28,13 @@ type pipe struct {
 type edge struct {
 	pipes []int // of the shortest working path, in order
 	hops  int
+	price float64 // of a gigabyte
 }
 
 func newNetwork(table mesh.Table, sites []mesh.Site) network {
 	n := len(table)
 	w := network{ranks: len(sites), pipes: make([]pipe, n*n+2*n)}
+	w.slowdown, w.priced = table.Slowdown()
 	for from, row := range table {
 		w.pipes[outOf(n, from)].capacity, w.pipes[into(n, from)].capacity = row.Uplink.Out, row.Uplink.In
 		for to, l := range row.Links {
@@ -49,7 +54,7 @@ func newNetwork(table mesh.Table, sites []mesh.Site) network {
 			if path == nil { // even if there is none: the table may be wrong, and nothing must look free
 				path = []mesh.Site{from, to}
 			}
-			w.edges = append(w.edges, edge{pipesOf(table, path), len(path) - 1})
+			w.edges = append(w.edges, edge{pipesOf(table, path), len(path) - 1, table.PriceAlong(path)})
 		}
 	}
 	return w
@@ -82,6 +87,14 @@ func pipesOf(table mesh.Table, path []mesh.Site) (pipes []int) {
 }
 
 func (w *network) edge(from, to int) *edge { return &w.edges[from*w.ranks+to] }
+
+// priceOf returns what a gigabyte costs on a slice's trees.
+func (w *network) priceOf(t *Trees) (price float64) {
+	for rank := range w.ranks {
+		price += w.edge(rank, int(t.Reduce[rank])).price + w.edge(int(t.Spread[rank]), rank).price
+	}
+	return price
+}
 
 // seconds returns how long the pipe takes to send some bytes.
 func (p *pipe) seconds(bytes float64) float64 {

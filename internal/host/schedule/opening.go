@@ -132,12 +132,17 @@ func (t *timetable) direct(within, siteRate float64) float64 {
 	return most
 }
 
-// book gives some bytes whichever trees finish them soonest.
+// book gives some bytes whichever trees finish them soonest. Under prices it is the cheapest of those that are nearly as soon.
 func (t *timetable) book(choice []*Trees, bytes float64) *Trees {
 	best, soonest := choice[0], math.Inf(1)
 	for _, trees := range choice {
 		if at := t.finish(trees, bytes, false); at < soonest {
 			best, soonest = trees, at
+		}
+	}
+	for i := 0; i < len(choice) && t.priced; i++ {
+		if t.priceOf(choice[i]) < t.priceOf(best) && t.finish(choice[i], bytes, false) <= soonest*(1+t.slowdown) {
+			best = choice[i]
 		}
 	}
 	t.finish(best, bytes, true)

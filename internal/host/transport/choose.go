@@ -203,7 +203,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
 	for _, p := range r.Detours {
-		if p.Tied {
+		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
 			continue
 		}
 		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {

@@ -51,6 +51,7 @@ type Path struct {
 	Back     float64           // and of the narrowest in the other direction
 	Share    float64           // the least that a link has for each pair of sites that needs it
 	Rate     float64           // this host's part of the planned rate, or else of the capacity
+	Price    float64           // of a gigabyte
 	Tied     bool              // one of its links shares a haul whose trees another carries
 	planned  [purposes]float64 // the last planned rates
 
@@ -98,7 +99,7 @@ func (p *Path) Paced(now time.Time, class wire.Class) bool { return !p.paces[cla
 func (p *Path) Full() bool { return float64(p.inFlight) >= p.window || p.Brimful() }
 
 func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
-	p.Share, p.Tied = math.MaxUint32, false
+	p.Share, p.Tied, p.Price = math.MaxUint32, false, table.PriceAlong(p.Sites)
 	p.RTT, p.Delay, p.Backlog, p.Capacity, p.Back = 0, 0, 0, math.MaxUint32, math.MaxUint32
 	for i := 1; i < len(p.Sites); i++ {
 		row := table[p.Sites[i-1]]

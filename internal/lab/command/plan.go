@@ -23,12 +23,14 @@ const (
 	// These keep the answer quick: there are at most so many steps, and so many links in all of them together.
 	plannedSteps, plannedLinks = 12, 400
 	shownLimits                = 12
+	curveLinks                 = 72
 )
 
 type planOptions struct {
 	relays, hosts, steps int
 	without              []string
 	codec, dtype         string
+	slowdown             *float64 // nil for the scenario's
 }
 
 // planReport is what braid plan finds; docs/planning.md explains each field.
@@ -45,6 +47,15 @@ type planReport struct {
 	Loose    bool          `json:"loose"`
 	Binding  []least.Limit `json:"binding"`
 	Steps    []planStep    `json:"steps"`
+	Costs    []planCost    `json:"costs,omitempty"`
+}
+
+// planCost is the least that the first step costs, if it may take so much longer.
+type planCost struct {
+	Slowdown float64 `json:"slowdown"`
+	Chosen   bool    `json:"chosen"`
+	WithinS  float64 `json:"within_s"`
+	Cost     float64 `json:"cost"`
 }
 
 type planStep struct {
@@ -57,6 +68,7 @@ type planStep struct {
 func NewPlan() *cobra.Command {
 	var options planOptions
 	var asJSON bool
+	var slowdown float64
 	cmd := &cobra.Command{
 		Use:   "plan SCENARIO",
 		Short: "Print the least time that a network allows for a step, and what binds it",
@@ -77,6 +89,9 @@ site would gain, add it to the file.`,
 		},
 		ValidArgsFunction: cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveDefault),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("max-slowdown") {
+				options.slowdown = &slowdown
+			}
 			report, err := options.plan(args[0])
 			if err != nil {
 				return err
@@ -98,6 +113,7 @@ site would gain, add it to the file.`,
 	flags.StringSliceVar(&options.without, "without", nil, "`sites` that the job leaves out; their relays still carry")
 	flags.StringVar(&options.codec, "codec", "lossless", cli.CodecUsage)
 	flags.StringVar(&options.dtype, "dtype", "", "f32, bf16 or f16, for the same bytes (default: the scenario's)")
+	flags.Float64Var(&slowdown, "max-slowdown", 0, "the share by which a step may take longer so as to cost less (default: the scenario's)")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	cli.RefuseEmpty(flags, "relays", "hosts", "steps")
 	cli.CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")
@@ -119,6 +135,9 @@ func (o planOptions) load(name string) (*scenario.Scenario, error) {
 	}
 	sc.Job.Without, sc.Job.DType = slices.Concat(sc.Job.Without, o.without), cmp.Or(o.dtype, sc.Job.DType)
 	sc.Job.Steps = cmp.Or(o.steps, min(sc.Job.Steps, plannedSteps, max(1, plannedLinks/max(1, len(sc.Links)))))
+	if o.slowdown != nil {
+		sc.MaxSlowdown = *o.slowdown
+	}
 	if err := sc.Validate(); err != nil {
 		return nil, fmt.Errorf("%s, with these flags: %w", name, err)
 	}
@@ -151,7 +170,23 @@ func (o planOptions) plan(name string) (*planReport, error) {
 		r.WorstS, r.TripS, r.Loose = max(r.WorstS, lab.Seconds(step.Seconds)), max(r.TripS, step.TripS), r.Loose || step.Loose
 	}
 	r.Binding = append([]least.Limit{}, bindingOf(steps)...)
+	if sc.Priced() && r.stuck() == nil {
+		r.Costs = costsOf(sc, steps[0])
+	}
 	return r, nil
+}
+
+// costsOf shows what time buys. On a large network it has only the scenario's own slowdown, and none.
+func costsOf(sc *scenario.Scenario, step floor.Planned) (costs []planCost) {
+	slowdowns := []float64{0, sc.MaxSlowdown}
+	if len(sc.Links) <= curveLinks {
+		slowdowns = append(slowdowns, 0.1, 0.25, 0.5, 1)
+	}
+	slices.Sort(slowdowns)
+	for _, s := range slices.Compact(slowdowns) {
+		costs = append(costs, planCost{s, s == sc.MaxSlowdown, (step.Seconds-step.TripS)*(1+s) + step.TripS, floor.Cost(sc, step, s)})
+	}
+	return costs
 }
 
 // bindingOf weighs each step's limits by its time.
@@ -195,6 +230,16 @@ func (r *planReport) print(out io.Writer) {
 	fmt.Fprintf(out, "least time: %.2f s a step, with a trip of %.2f s%s\n", r.LeastS, r.TripS, worst)
 	if r.Loose {
 		fmt.Fprintln(out, "There are so many links that only each site's totals count, so the time may be too low.")
+	}
+	if len(r.Costs) > 0 {
+		fmt.Fprintln(out, "\nthe least that the first step costs, by max_slowdown:")
+	}
+	for _, c := range r.Costs {
+		chosen := ""
+		if c.Chosen {
+			chosen = "  (chosen)"
+		}
+		fmt.Fprintf(out, "  %4g  within %.2f s  %.4g%s\n", c.Slowdown, c.WithinS, c.Cost, chosen)
 	}
 	if len(r.Binding) > 0 {
 		fmt.Fprintln(out, "\nwhat binds, with its share of the time:")

@@ -53,3 +53,17 @@ func TestPlanSaysWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanShowsWhatTimeBuys(t *testing.T) {
+	// At the slowest, each of the 2.5 GB crosses four times at 0.08 and six at 0.02.
+	out, err := runPlan("billed", "--max-slowdown", "3")
+	if err != nil || !strings.Contains(out, "0  within 1.29 s  1.46\n") || !strings.Contains(out, "3  within 4.9") || !strings.Contains(out, "1.101  (chosen)") {
+		t.Errorf("got %s, %v", out, err)
+	}
+	if _, err := runPlan("billed", "--max-slowdown", "-1"); err == nil || !strings.Contains(err.Error(), "max_slowdown") {
+		t.Errorf("a negative slowdown gives %v", err)
+	}
+	if out, _ := runPlan("steady", "--json"); strings.Contains(out, "cost") {
+		t.Errorf("with no prices it prints %s", out)
+	}
+}

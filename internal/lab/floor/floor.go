@@ -4,6 +4,7 @@ package floor
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/ops/least"
@@ -74,16 +75,28 @@ type Step struct {
 
 // Least returns the least time of a step's job, or of its streams if there is no job.
 func Least(sc *scenario.Scenario, step Step) least.Time {
-	var work least.Work = streamsOf(sc)
-	if sc.Job.Bytes > 0 {
-		job := least.AllReduce{Sites: placesOf(sc, step.Members), Bytes: step.Shrink * float64(sc.Job.Bytes), LateS: map[int]float64{}}
-		for _, i := range job.Sites {
-			job.LateS[i] = sc.Lateness(len(step.BeganS)-1, sc.Sites[i].Name).Seconds()
-		}
-		work = job
-	}
 	faults := spellsOf(sc, step.BeganS)
-	return least.Over(func(spanS float64) least.Network { return meanNetwork(sc, faults, step.StartS, spanS) }, work)
+	return least.Over(func(spanS float64) least.Network { return meanNetwork(sc, faults, step.StartS, spanS) }, workOf(sc, step))
+}
+
+// Cost returns the least that a step costs if it may take a share longer than its least time. Links count at their means over the time allowed.
+func Cost(sc *scenario.Scenario, step Planned, slowdown float64) float64 {
+	spanS := (step.Seconds - step.TripS) * (1 + slowdown)
+	if !(spanS > 0) || math.IsInf(spanS, 1) {
+		return 0
+	}
+	return least.Cost(meanNetwork(sc, spellsOf(sc, step.BeganS), step.StartS, spanS), workOf(sc, step.Step), slowdown)
+}
+
+func workOf(sc *scenario.Scenario, step Step) least.Work {
+	if sc.Job.Bytes == 0 {
+		return streamsOf(sc)
+	}
+	job := least.AllReduce{Sites: placesOf(sc, step.Members), Bytes: step.Shrink * float64(sc.Job.Bytes), LateS: map[int]float64{}}
+	for _, i := range job.Sites {
+		job.LateS[i] = sc.Lateness(len(step.BeganS)-1, sc.Sites[i].Name).Seconds()
+	}
+	return job
 }
 
 func placesOf(sc *scenario.Scenario, sites []scenario.Site) (places []int) {

@@ -102,7 +102,7 @@ func meanNetwork(sc *scenario.Scenario, faults spells, startS, spanS float64) (n
 		if sc.HasTenant(l) {
 			rate /= 2
 		}
-		n.Links = append(n.Links, least.Link{From: from, To: to, Rate: rate, DelayS: l.RTTMs / 2e3})
+		n.Links = append(n.Links, least.Link{From: from, To: to, Rate: rate, DelayS: l.RTTMs / 2e3, Price: l.CostPerGB})
 	}
 	return n
 }

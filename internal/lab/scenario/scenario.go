@@ -19,14 +19,16 @@ type Scenario struct {
 	// PeriodS is the period of the capacity traces; 0 means that they never repeat.
 	PeriodS float64 `json:"period_s,omitempty"`
 	// ControllerDelayMs is added each way to all of the controller's traffic.
-	ControllerDelayMs float64      `json:"controller_delay_ms,omitempty"`
-	Sites             []Site       `json:"sites"`
-	Links             []Link       `json:"links"`
-	Bottlenecks       []Bottleneck `json:"bottlenecks,omitempty"`
-	Tenants           []Tenant     `json:"tenants,omitempty"`
-	Job               Job          `json:"job"`
-	Streams           []Stream     `json:"streams,omitempty"`
-	Faults            []Fault      `json:"faults,omitempty"`
+	ControllerDelayMs float64 `json:"controller_delay_ms,omitempty"`
+	// MaxSlowdown is the cluster file's: the share by which work may take longer so as to cost less.
+	MaxSlowdown float64      `json:"max_slowdown,omitempty"`
+	Sites       []Site       `json:"sites"`
+	Links       []Link       `json:"links"`
+	Bottlenecks []Bottleneck `json:"bottlenecks,omitempty"`
+	Tenants     []Tenant     `json:"tenants,omitempty"`
+	Job         Job          `json:"job"`
+	Streams     []Stream     `json:"streams,omitempty"`
+	Faults      []Fault      `json:"faults,omitempty"`
 }
 
 // Site is one data centre.
@@ -57,6 +59,8 @@ type Link struct {
 	// FlowMbps polices each pair of ports, and UDPMbps is a queue for all UDP. 0 means none.
 	FlowMbps float64 `json:"flow_mbps,omitempty"`
 	UDPMbps  float64 `json:"udp_mbps,omitempty"`
+	// CostPerGB is its price, which the lab puts in the cluster file.
+	CostPerGB float64 `json:"cost_per_gb,omitempty"`
 	// Via names a bottleneck that it passes through.
 	Via string `json:"via,omitempty"`
 	// JitterMs is the most extra delay, which is drawn anew every 20 ms.
@@ -64,6 +68,11 @@ type Link struct {
 	// LossBurstMs makes LossPct come as outages of this mean length.
 	LossBurstMs float64 `json:"loss_burst_ms,omitempty"`
 	Mbps        Trace   `json:"mbps"`
+}
+
+// Priced reports whether any link has a price.
+func (s *Scenario) Priced() bool {
+	return slices.ContainsFunc(s.Links, func(l Link) bool { return l.CostPerGB > 0 })
 }
 
 // Routes is how many routes a link has. A packet takes one by its ports.

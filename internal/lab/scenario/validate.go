@@ -34,6 +34,7 @@ func (s *Scenario) Validate() error {
 	c := checker{Scenario: s}
 	c.require(s.Name != "", "name", "missing; give the scenario a name")
 	c.between("period_s", s.PeriodS, 0, maxSeconds)
+	c.between("max_slowdown", s.MaxSlowdown, 0, mesh.MaxSlowdown)
 	c.between("controller_delay_ms", s.ControllerDelayMs, 0, maxMs)
 	c.require(len(s.Sites) >= 1 && len(s.Sites) <= mesh.MaxSites, "sites", "found %d; list 1 to %d sites", len(s.Sites), mesh.MaxSites)
 	for i, site := range s.Sites {
@@ -115,6 +116,7 @@ func (c *checker) checkLink(at string, i int, link Link) {
 	}
 	c.checkTrace(at+".mbps", link.Mbps)
 	c.between(at+".flow_mbps", link.FlowMbps, 0, maxMbps)
+	c.between(at+".cost_per_gb", link.CostPerGB, 0, mesh.MaxPrice)
 	c.between(at+".udp_mbps", link.UDPMbps, 0, maxMbps)
 	c.require(len(link.RouteMbps) == 0 || len(link.RouteMbps) == Routes, at+".route_mbps", "found %d traces; give %d, one for each route", len(link.RouteMbps), Routes)
 	for j, route := range link.RouteMbps {

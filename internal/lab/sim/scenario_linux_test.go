@@ -141,6 +141,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
 	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
 	s.addUplinks(sc)
+	s.addPrices(sc)
 	if *scenarioShape > 0 {
 		s.shape(*scenarioShape)
 	}
@@ -193,6 +194,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 			tenant.count(sc, -1, clock(s.now))
 		}
 		var took time.Duration
+		spent := s.spent()
 		if sc.Job.Bytes > 0 {
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
 		} else {
@@ -201,6 +203,10 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
+		}
+		if sc.Priced() {
+			planned := floor.Step{StartS: start, BeganS: beganS, Members: sc.Members().Sites, Shrink: shrink}
+			t.Logf("step %d costs %.3f times the least", step, (s.spent()-spent)/floor.Cost(sc, floor.Planned{Step: planned, Time: floor.Least(sc, planned)}, sc.MaxSlowdown))
 		}
 		got.sync += took.Seconds() / float64(m.steps)
 		got.least += leastS / float64(m.steps)
@@ -372,6 +378,15 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 		out, in := &link{linkSpec: spec}, &link{linkSpec: spec}
 		for far := range sc.Sites {
 			s.links[site][far].uplink, s.links[far][site].downlink = out, in
+		}
+	}
+}
+
+func (s *script) addPrices(sc *scenario.Scenario) {
+	for _, l := range sc.Links {
+		if from, to := ends(sc, l.From, l.To); l.CostPerGB > 0 {
+			s.policies[from] = mesh.Pad(s.policies[from], len(sc.Sites))
+			s.policies[from][to] = mesh.Policy{Price: l.CostPerGB, Slowdown: sc.MaxSlowdown}
 		}
 	}
 }

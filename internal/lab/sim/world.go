@@ -66,7 +66,8 @@ type world struct {
 	trace    uint64 // a hash of all that has happened
 
 	links       [][]*link
-	stated      [mesh.MaxSites]mesh.Uplink // as in the cluster file
+	stated      [mesh.MaxSites]mesh.Uplink   // as in the cluster file
+	policies    [mesh.MaxSites][]mesh.Policy // likewise
 	relayAt     [][]*machine
 	hostAt      [][]*machine
 	controllers [2]*machine // the second is for a successor, while the first still runs

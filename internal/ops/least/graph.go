@@ -16,6 +16,7 @@ type graph struct {
 	links  []link
 	limits []limit
 	loose  bool
+	money  []int // the limit on what is spent in a second, if there is one
 }
 
 type site struct {
@@ -177,7 +178,11 @@ func (p *paths) carry(load []float64, from, to int, bytes float64) {
 	}
 	count(p.sites[from].starts)
 	for at := from; at != to; at = p.links[p.first[at][to]].To {
-		count(p.links[p.first[at][to]].limits)
+		l := p.links[p.first[at][to]]
+		count(l.limits)
+		for _, i := range p.money {
+			load[i] += bytes * l.Price
+		}
 	}
 	count(p.sites[to].ends)
 }

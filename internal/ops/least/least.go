@@ -42,6 +42,7 @@ type Link struct {
 	From, To int
 	Rate     float64 // of goodput; 0 if it is down
 	DelayS   float64 // one way
+	Price    float64 // of a gigabyte
 }
 
 // Bottleneck is a capacity that some links share.

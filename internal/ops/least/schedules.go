@@ -23,7 +23,9 @@ func priceOf(limits []int, price []float64) (sum float64) {
 }
 
 func (g *graph) cheapestPaths(price []float64) *paths {
-	return g.paths(func(l link) float64 { return priceOf(l.limits, price) + hopCost*g.links[0].Rate/l.Rate })
+	return g.paths(func(l link) float64 {
+		return priceOf(l.limits, price) + l.Price*priceOf(g.money, price) + hopCost*g.links[0].Rate/l.Rate
+	})
 }
 
 // cheapestTrees returns the load of the cheapest pair of a reduce tree and a

@@ -12,6 +12,7 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 	if !ok {
 		return
 	}
+	costMetrics(m, snap)
 	for _, s := range snap.Sites {
 		m.Flag("site_reachable", "Whether working links lead to the site.", s.Reachable, "of", s.Name)
 		if s.Reachable {

@@ -27,6 +27,8 @@ type Snapshot struct {
 	Ring       []string            `json:"ring"`
 	SentBytes  map[string]uint64   `json:"sent_bytes"` // by purpose, since the running relays started
 
+	Cost *Cost `json:"cost,omitempty"` // only where links have prices, or have had
+
 	// Only an Observer has these. They are oldest first.
 	Steps     []Step     `json:"steps,omitempty"`
 	Incidents []Incident `json:"incidents,omitempty"`
@@ -71,6 +73,7 @@ type Link struct {
 	LossPct      float64 `json:"loss_pct"`
 	Shared       bool    `json:"shared"` // other tenants fill it, and the capacity is only Braid's part
 	Share        float64 `json:"share"`  // that part; 1 if it is not shared
+	CostPerGB    float64 `json:"cost_per_gb,omitempty"`
 	// Haul names the long haul whose capacity it shares with other links, by one of them, as in "dublin-a>tokyo-b".
 	Haul string `json:"haul,omitempty"`
 }
@@ -121,7 +124,7 @@ func (s Sight) Snapshot() Snapshot {
 		for to := range s.Cluster.AllSites() {
 			if l := s.Table[from].Links[to]; s.known(from, to) {
 				link := Link{From: s.name(from), To: s.name(to), Up: s.up(from, to), CapacityMbps: mbps(l.Capacity), RTTMs: milliseconds(l.RTT),
-					Shared: l.Shared(), Share: l.Share()}
+					Shared: l.Shared(), Share: l.Share(), CostPerGB: s.Table.Price(from, to)}
 				if haul := s.Table.Haul(mesh.Pair{From: from, To: to}); haul != nil {
 					link.Haul = s.name(haul[0].From) + ">" + s.name(haul[0].To)
 				}
@@ -135,7 +138,7 @@ func (s Sight) Snapshot() Snapshot {
 			}
 		}
 	}
-	snap.SentBytes = sent.ByName()
+	snap.SentBytes, snap.Cost = sent.ByName(), s.cost(snap.Links)
 	if s.Plan.Plan != nil && len(s.Plan.Packings) > 0 {
 		widest := slices.MaxFunc(s.Plan.Packings, func(a, b mesh.Packing) int { return a.Sites.Len() - b.Sites.Len() })
 		snap.Ring, snap.Trees = s.Names(widest.Ring), s.trees(widest)

@@ -53,6 +53,8 @@ type Packing struct {
 	Trees   []Tree        // the mix for slices not yet assigned
 	Rate    float64       // gradient bytes a second that the links allow
 	Latency time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
+	// Cost is that of all-reducing a gigabyte by the mix for empty links, and FastestCost by the mix that ignores prices.
+	Cost, FastestCost Money
 	// Edges has the paths of those edges of trees that pass through sites outside the packing. Any other takes its own link.
 	Edges []Route `most:"255"`
 }

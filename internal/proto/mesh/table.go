@@ -41,6 +41,9 @@ type Row struct {
 	Floods  []Flood   `most:"32"`
 	Probing SiteSet
 
+	Tariff Tariff
+	Spent  Money // by its relays on its links, since they started; only for operators
+
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
 }
@@ -54,7 +57,7 @@ func (r *Row) Valid() bool {
 func (r Row) Moved(old Row) bool {
 	const most = 1.1
 	near := func(a, b float64) bool { return a <= most*b && b <= most*a }
-	return !near(r.Uplink.Out, old.Uplink.Out) || !near(r.Uplink.In, old.Uplink.In) || !slices.Equal(r.Ties, old.Ties) ||
+	return !near(r.Uplink.Out, old.Uplink.Out) || !near(r.Uplink.In, old.Uplink.In) || !slices.Equal(r.Ties, old.Ties) || !r.Tariff.Equal(old.Tariff) ||
 		!slices.EqualFunc(r.Links, old.Links, func(a, b Link) bool { return near(a.Capacity, b.Capacity) })
 }
 
@@ -106,6 +109,9 @@ func (l Link) Share() float64 {
 type Policy struct {
 	Cap   float64 // in bytes a second; 0 for none
 	Share float64 // to take of a link that others fill; 0 for DefaultShare
+
+	Price    float64 // of a gigabyte
+	Slowdown float64 // the share by which work may take longer so as to cost less; the same for all links
 }
 
 const (

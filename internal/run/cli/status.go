@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -140,6 +141,7 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 	}
 	uplinkTable(w, snap)
 	jobTables(w, snap)
+	costTable(w, snap.Cost)
 	fmt.Fprint(w, "\nFROM\tTO\tSTATE\tMBIT/S\tCAPACITY\tRTT\tLOSS\tLANES\n")
 	for _, l := range snap.Links {
 		state := "up"
@@ -147,6 +149,9 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 			state = "DOWN"
 		} else if l.Shared {
 			state = fmt.Sprintf("up, shared: %.0f%% ours", 100*l.Share)
+		}
+		if l.CostPerGB > 0 {
+			state += fmt.Sprintf(", %g a GB", l.CostPerGB)
 		}
 		if l.Haul != "" {
 			state += ", haul " + l.Haul
@@ -175,6 +180,19 @@ func uplinkTable(w io.Writer, snap watch.Snapshot) {
 			fmt.Fprintf(w, "%s%s\t%s\t%s\n", heading, s.Name, rate(s.Uplink.OutMbps), rate(s.Uplink.InMbps))
 			heading = ""
 		}
+	}
+}
+
+// costTable says what the links cost, if they have prices.
+func costTable(w io.Writer, cost *watch.Cost) {
+	if cost == nil {
+		return
+	}
+	fmt.Fprintf(w, "\ncost: %.4f since the relays started, and now %.2f an hour; work may take %g%% longer to save it\n", cost.Spent, cost.PerHour, math.Round(1000*cost.MaxSlowdown)/10)
+	heading := "\nALL-REDUCE AMONG\tCOST A GB\tAT FULL SPEED\n"
+	for _, p := range cost.Plans {
+		fmt.Fprintf(w, "%s%s\t%.4f\t%.4f\n", heading, strings.Join(p.Sites, ", "), p.PerGB, p.FastestPerGB)
+		heading = ""
 	}
 }
 

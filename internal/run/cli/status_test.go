@@ -19,3 +19,16 @@ func TestStatusShowsSharesAndBuilds(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusShowsCostsAndHauls(t *testing.T) {
+	var text strings.Builder
+	statusTables(&text, watch.Snapshot{
+		Links: []watch.Link{{From: "a", To: "b", Up: true, CostPerGB: 0.08, Haul: "a>c"}},
+		Cost:  &watch.Cost{MaxSlowdown: 0.25, Spent: 1.5, PerHour: 30, Plans: []watch.PlanCost{{Sites: []string{"a", "b"}, PerGB: 0.16, FastestPerGB: 0.2}}},
+	})
+	for _, want := range []string{"a\tb\tup, 0.08 a GB, haul a>c\t", "cost: 1.5000 since", "30.00 an hour", "25% longer", "a, b\t0.1600\t0.2000\n"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("no %q in:\n%s", want, text.String())
+		}
+	}
+}

@@ -60,6 +60,7 @@ func (r *Relay) metrics(m *admin.Metrics) {
 		m.Flag("relay_catching_up", "Whether it has yet to pull the runs of jobs from some site.", unheard || r.runs.desk.CatchingUp(now))
 		m.Gauge("relay_queued_bytes", "Bytes waiting for lanes.", float64(stats.Queued))
 		m.Counter("relay_delivered_bytes", "Bytes handed to hosts.", float64(stats.Delivered))
+		m.Counter("relay_cost", "What the bytes given to the links have cost, at the cluster file's prices.", stats.Spent)
 		for purpose, n := range stats.Link {
 			m.Counter("relay_sent_bytes", "Bytes given to the links.", float64(n), "purpose", mesh.Purpose(purpose).String())
 		}

@@ -37,6 +37,8 @@ const DefaultLaneMbps = 500
 //     then took 24.45 s against 4.29 (journal/figures.md, journal/baseline.md). Turn it on where data may not pass through another site.
 //   - Caps leave part of a link to others (journal/rate-control.md); what they gain by a cap in Mbit/s was not measured. There are none
 //     because they only slow Braid. Set one where a link's owner or its price asks for it.
+//   - MaxSlowdown, with prices, saves money for time: see journal/prices.md for how much. It is 0 because only the operator knows
+//     what a second is worth. Raise it where links are billed by the byte and steps are not what holds training up.
 //   - Each Admin, here and in a node's file, gains probes, metrics and the live page, and no speed (journal/watching.md). It is off
 //     because it has no login. Turn it on, at a private address, wherever something watches them.
 type Cluster struct {
@@ -47,7 +49,9 @@ type Cluster struct {
 	Paths      string      `yaml:"paths,omitempty"`
 	LaneMbps   float64     `yaml:"lane_mbps,omitempty"` // what one lane carries before a trunk widens
 	Caps       []Cap       `yaml:"caps,omitempty"`
-	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published; it stays last, to show that a copy is whole
+	// MaxSlowdown is the share by which work may take longer than it must, so as to cost less.
+	MaxSlowdown float64 `yaml:"max_slowdown,omitempty"`
+	Revision    uint32  `yaml:"revision,omitempty"` // Init counts the changes that it has published; it stays last, to show that a copy is whole
 
 	padded written // see checkPaddedNumbers
 }
@@ -59,7 +63,8 @@ type Site struct {
 	Relays []Relay `yaml:"relays"`
 	Hosts  int     `yaml:"hosts"`
 
-	UplinkMbps Uplink `yaml:"uplink_mbps,omitempty"`
+	UplinkMbps Uplink  `yaml:"uplink_mbps,omitempty"`
+	CostPerGB  float64 `yaml:"cost_per_gb,omitempty"` // of each link out of it, unless a Cap says otherwise
 }
 
 // Relay is one of a site's gateways.
@@ -80,13 +85,15 @@ type Controller struct {
 	Admin string `yaml:"admin,omitempty" empty:"none"`
 }
 
-// Cap limits what Braid sends over one direction of one link.
+// Cap limits or prices what Braid sends over one direction of one link.
 type Cap struct {
 	From string  `yaml:"from"`
 	To   string  `yaml:"to"`
 	Mbps float64 `yaml:"mbps,omitempty"`
 	// Share is how much of the link to take while other tenants fill it; 0 for only what is spare.
 	Share *float64 `yaml:"share,omitempty"`
+	// CostPerGB replaces the price of the site that it leaves.
+	CostPerGB *float64 `yaml:"cost_per_gb,omitempty"`
 }
 
 // LoadCluster reads and checks the cluster file that a user wrote.

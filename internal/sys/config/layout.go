@@ -29,15 +29,23 @@ func (c *Cluster) HostCounts() []int {
 	return counts
 }
 
-// PoliciesFrom returns what is allowed on each link out of a site.
+// PoliciesFrom returns what is allowed on each link out of a site, and its price.
 func (c *Cluster) PoliciesFrom(site mesh.Site) []mesh.Policy {
 	policies := make([]mesh.Policy, mesh.MaxSites)
+	for to := range c.AllSites() {
+		if to != site {
+			policies[to].Price, policies[to].Slowdown = c.Site(site).CostPerGB, c.MaxSlowdown
+		}
+	}
 	for _, limit := range c.Caps {
 		to, ok := c.SiteID(limit.To)
 		if !ok || limit.From != c.Site(site).Name {
 			continue
 		}
 		policies[to].Cap = BytesPerSecond(limit.Mbps)
+		if limit.CostPerGB != nil {
+			policies[to].Price = *limit.CostPerGB
+		}
 		if limit.Share != nil {
 			policies[to].Share = max(*limit.Share, mesh.SpareShare)
 		}

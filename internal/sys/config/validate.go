@@ -51,6 +51,8 @@ func (c *Cluster) validate(w written) (err error) {
 	k.require(c.Lanes == LanesUDP || c.Lanes == LanesTCP, "lanes", "%q is unknown; use udp or tcp", c.Lanes)
 	k.require(c.Paths == PathsMulti || c.Paths == PathsDirect, "paths", "%q is unknown; use multi or direct", c.Paths)
 	k.field("lane_mbps", checkMbps(c.LaneMbps))
+	k.require(c.MaxSlowdown >= 0 && c.MaxSlowdown <= mesh.MaxSlowdown, "max_slowdown",
+		"%v is out of range; use 0 to %v, as in 0.25 for steps that may take a quarter longer", c.MaxSlowdown, mesh.MaxSlowdown)
 	for i := range c.Caps {
 		c.validateCap(k.within("caps", i), i, w)
 	}
@@ -61,6 +63,7 @@ func (c *Cluster) validate(w written) (err error) {
 func (s Site) validate(k checker, advertised map[string]string) {
 	k.field("name", pki.CheckName(s.Name))
 	k.require(s.Hosts >= 0 && s.Hosts <= mesh.MaxHosts, "hosts", "%d is out of range; use 0 to %d", s.Hosts, mesh.MaxHosts)
+	k.field("cost_per_gb", checkPrice(s.CostPerGB))
 	k.require(len(s.Relays) > 0, "relays", "there are none; add at least one, such as {addr: relay.example.com:7400}")
 	ids := make(map[int]bool)
 	for i, relay := range s.Relays {
@@ -88,7 +91,10 @@ func (c *Cluster) validateCap(k checker, i int, w written) {
 	k.field("from", c.checkSite(limit.From))
 	k.field("to", c.checkSite(limit.To))
 	k.require(limit.From != limit.To, "to", "%q is the same as from; name two different sites", limit.To)
-	if onlyShare := limit.Share != nil && w[k.path+"mbps"] == nil; !onlyShare {
+	if price := limit.CostPerGB; price != nil {
+		k.field("cost_per_gb", checkPrice(*price))
+	}
+	if noRate := (limit.Share != nil || limit.CostPerGB != nil) && w[k.path+"mbps"] == nil; !noRate {
 		k.field("mbps", checkMbps(limit.Mbps))
 	}
 	if share := limit.Share; share != nil {
@@ -108,6 +114,13 @@ func (c *Cluster) checkSite(name string) error {
 func checkMbps(mbps float64) error {
 	if !(mbps > 0) || math.IsInf(mbps, 0) {
 		return fmt.Errorf("%v is not a rate; give Mbit/s above 0", mbps)
+	}
+	return nil
+}
+
+func checkPrice(price float64) error {
+	if !(price >= 0 && price <= mesh.MaxPrice) {
+		return fmt.Errorf("%v is not a price; give what a gigabyte costs, from 0 to %.0f", price, mesh.MaxPrice)
 	}
 	return nil
 }

@@ -93,7 +93,6 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	net.capacity = fillUnknown(e.capacity, 0.5, mesh.AssumedCapacity)
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
 	net.bottlenecks = slices.Clone(e.uplinks)
-	net.addHauls(rows.Hauls())
 	net.addPrices(rows)
 	return net
 }

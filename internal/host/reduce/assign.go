@@ -114,7 +114,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
 			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead).Seconds()
+		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds()
 		onLinks *= a.slowStart(now, onLinks, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
@@ -243,7 +243,7 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
-			return f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size))
+			return j.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how

@@ -13,33 +13,65 @@ import (
 type Trees struct {
 	Root           int
 	Reduce, Spread []mesh.Site // each rank's parent
-	Hash           uint32
+	// Adders is empty, or says for each rank which sibling adds and forwards in place of the group's own
+	// host: so many places after that one among its site's hosts, counting round. 0 is none.
+	Adders []uint8
+	Hash   uint32
 }
 
 func newTrees(root int, reduce, spread []mesh.Site) *Trees {
-	t := &Trees{Root: root, Reduce: reduce, Spread: spread}
-	var room [2*mesh.MaxSites + 3]byte
+	return Trees{Root: root, Reduce: reduce, Spread: spread}.WithAdders(nil)
+}
+
+// WithAdders returns the same trees with other adders, and keeps the list.
+func (t Trees) WithAdders(adders []uint8) *Trees {
+	var room [3*mesh.MaxSites + 3]byte
+	t.Adders = adders
 	t.Hash = uint32(xxh3.Hash(t.Append(room[:0])))
-	return t
+	return &t
 }
 
 // TreesOf keeps two lists of parents, each of which must span every rank from the root.
 func TreesOf(root int, reduce, spread []mesh.Site) *Trees { return newTrees(root, reduce, spread) }
 
+// hasAdders is set in the byte of the root, if they follow the parents.
+const hasAdders = 0x80
+
 // Append encodes t for ReadTrees.
 func (t *Trees) Append(b []byte) []byte {
-	return wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
+	root := byte(t.Root)
+	if len(t.Adders) > 0 {
+		root |= hasAdders
+	}
+	return append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...)
 }
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
 func ReadTrees(r *wire.Reader, ranks int) *Trees {
 	root, reduce, spread := mesh.Site(r.U8()), r.Sites(), r.Sites()
+	var adders []uint8
+	if root&hasAdders != 0 {
+		root, adders = root&^hasAdders, slices.Clone(r.Bytes(ranks))
+	}
 	r.Require(len(reduce) == ranks && len(spread) == ranks &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {
 		return nil
 	}
-	return newTrees(int(root), reduce, spread)
+	return Trees{Root: int(root), Reduce: reduce, Spread: spread}.WithAdders(adders)
+}
+
+// Children returns how many ranks send their sums to one, and how many are to get the result from it.
+func (t *Trees) Children(rank int) (up, down int) {
+	for child := range t.Reduce {
+		if child != t.Root && int(t.Reduce[child]) == rank {
+			up++
+		}
+		if t.SpreadsTo(rank, child) {
+			down++
+		}
+	}
+	return up, down
 }
 
 // SpreadsTo reports whether one rank is to pass the result to another.

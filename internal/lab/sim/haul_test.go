@@ -137,7 +137,7 @@ func TestLinksThatLeaveAHaulAreUntied(t *testing.T) {
 	m.wait(30 * time.Second)
 	m.expectTies("after they have come back")
 	m.route(noHaul)
-	m.wait(70 * time.Second)
+	m.wait(130 * time.Second)
 	m.expectTies("after a long rest")
 }
 

@@ -99,7 +99,7 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 
 // holds reports whether the link's tie still does.
 func (m *hauled) holds(table mesh.Table, self mesh.Pair, elapsed time.Duration) bool {
-	if int(max(m.first.From, m.first.To)) >= len(table) || !table.Up(m.first.From, m.first.To) || table.FirstOf(m.first) != m.first {
+	if m.first = table.FirstOf(m.first); m.first == self || !table.Up(m.first.From, m.first.To) { // its first may have been tied in turn
 		return false
 	}
 	first, met := table[m.first.From].Links[m.first.To], time.Duration(table[self.From].Links[self.To].QueueMs)*time.Millisecond

@@ -21,7 +21,8 @@ const (
 	// A listener sends two packets a slot on each lane, from listenBefore slots before the flood's second until the one after it.
 	// The first calmSlots of those are before the flood, however the two sites' slots lie.
 	listenBefore, calmSlots = 5, 3
-	// Links take turns: each waits for floodTurn of quiet for every untied one before it. Those that have shown nothing yet go first.
+	// Links take turns: each waits for floodTurn of quiet for every untied one before it. Those that have shown nothing yet go first,
+	// unless they seem so narrow that they could not fill the others' haul.
 	floodTurn = 100 * time.Millisecond
 	// A link floods twice, then after firstRetry, and then four times as seldom each time. One that others are tied to floods every tiedRetry.
 	firstRetry, tiedRetry, lastRetry = 4 * time.Second, time.Minute, 15 * time.Minute
@@ -173,15 +174,17 @@ func (h *Hauls) mayFlood(table mesh.Table, near *metros, self mesh.Pair, others 
 	if h.at < t.due && t.due-h.at <= lastRetry || l.pulsing() || l.bloat.since != 0 {
 		return false
 	}
+	most := widest(table, self, others)
+	wide := func(link mesh.Pair) bool { return table[link.From].Links[link.To].Capacity*mostFloodGain > firstGain*most }
 	var wait time.Duration
 	for _, o := range others {
 		f, told := floodOn(table, o)
-		fresh, ownFresh := (!told || f.QueueMs == 0) && table.Haul(o) == nil, t.floods == 0
+		fresh, ownFresh := (!told || f.QueueMs == 0) && table.Haul(o) == nil && wide(o), t.floods == 0 && wide(self)
 		if table.FirstOf(o) == o && ((fresh && !ownFresh) || (fresh == ownFresh && near.turn(o) < near.turn(self))) {
 			wait += floodTurn
 		}
 	}
-	if widest(table, self, others)*mesh.SlotTime.Seconds() < leastProbe || fillsUplink(table, self, others) {
+	if most*mesh.SlotTime.Seconds() < leastProbe || fillsUplink(table, self, others) {
 		return false
 	}
 	h.trying = true
@@ -320,14 +323,15 @@ func (h *Hauls) conclude(table mesh.Table, self mesh.Pair, l *Link) {
 	case rise > made/2 && rise < 3*made/2+noQueue:
 		// Jitter may have risen at that moment, or another site's flood have filled an uplink, but hardly twice.
 		open := (self.From == t.heard.From || table[self.From].Uplink.Out == 0) && (self.To == t.heard.To || table[self.To].Uplink.In == 0)
-		if (open && calm == calmSlots && before < met/6) || t.seconded == t.heard {
+		if (open && calm == calmSlots && before < met/6) || t.seconded == t.heard || (m.tied && m.first == t.heard) {
 			m.tied, m.first, m.apart = true, t.heard, 0
 		}
 		t.seconded = t.heard
 		return
 	case timed >= 2 && rise < made/4 && before < made/2:
+		// A busy machine's delay is taken off a link's, and may hide the queue. So the first miss only leaves the tie near its end.
 		if m.tied && m.first == t.heard {
-			m.tied, t.due, t.floods = false, 0, 0
+			m.apart += untieTime * 2 / 3
 		}
 	}
 	if t.seconded == t.heard && made > 0 {

@@ -35,7 +35,8 @@ type packer struct {
 	edges   []mesh.Route // as they are published
 	fastest solution     // on the edges' own routes and those detours; under prices, the thrifty mix
 	open    solution     // on any paths
-	thrifty thrifty      // under prices
+	rivalry rivalry
+	thrifty thrifty // under prices
 
 	corrected []pairing // the latest mix that allowed for backlog
 }
@@ -51,6 +52,10 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 	outside := mesh.Below(net.sites) &^ p.sites
 	if job.Direct || p.sites.Len() == 1 {
 		outside, p.detours = 0, nil
+	}
+	whole := net
+	if outside != 0 {
+		net, w.tree = p.rivalry.leave(net, w.tree, p.sites, &budget)
 	}
 	correct := job.Unassigned > 0 && p.sites.Len() > 1 && slices.Max(w.tree) > 0
 	searches := 1
@@ -80,7 +85,7 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
 	}
 	if p.ring == nil || (job.Outstanding == 0 && !w.collective) { // a step keeps its order
-		p.ring = orderRing(net, p.sites, p.ring)
+		p.ring = orderRing(whole, p.sites, p.ring)
 	}
 	return mesh.Packing{
 		Sites:   p.sites,

@@ -10,6 +10,7 @@
 //	estimate.go              the table becomes a network of believed capacities, which with uplinks and hauls (haul.go) are the limits (limits.go)
 //	swing.go                 where links swing, those become what is to be expected a second later
 //	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go), their detours (detour.go) and a ring (ring.go)
+//	rivals.go                how much of other jobs' links those detours may take
 //	thrift.go                where links have prices, the cheapest trees that are fast enough
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain
@@ -82,6 +83,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	budget := planBudget(p.config.Sites)
 	for _, job := range jobs {
 		p.packers[job.Sites] = cmp.Or(warm[job.Sites], &packer{sites: job.Sites})
+		p.packers[job.Sites].rivalry.watch(job, jobs)
 		plan.Packings = append(plan.Packings, p.packers[job.Sites].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
 		plan.Packings[len(plan.Packings)-1].Ahead = p.swings.ahead()
 	}

@@ -175,7 +175,9 @@ func (h *Hauls) mayFlood(table mesh.Table, near *metros, self mesh.Pair, others 
 		return false
 	}
 	most := widest(table, self, others)
-	wide := func(link mesh.Pair) bool { return table[link.From].Links[link.To].Capacity*mostFloodGain > firstGain*most }
+	wide := func(link mesh.Pair) bool {
+		return table[link.From].Links[link.To].Capacity*mostFloodGain > firstGain*most
+	}
 	var wait time.Duration
 	for _, o := range others {
 		f, told := floodOn(table, o)

@@ -32,6 +32,10 @@ var hooks = []hook{
 		}
 		`},
 	{file: "host/transport/queue.go", at: "if l.overtaking > mostOvertaking*l.first.size", after: " && !plant.On(plant.BarePriorities)"},
+	{file: "relay/lane/rate/trial.go", at: "switch rise := met - before; {", before: `if plant.On(plant.FalseTie) {
+			met = made
+		}
+		`},
 	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
 	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},

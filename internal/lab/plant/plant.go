@@ -62,6 +62,7 @@ const (
 	// The check of the sum must abort the step for each of these.
 	AdderRepeats   Bug = "adder-repeats"    // DoubleAdd, with that check on
 	AdderBitFlip   Bug = "adder-bit-flip"   // an adder gets one exponent wrong
+	FalseTie       Bug = "false-tie"        // a link is tied to any other whose flood it has listened for
 	AdderSwaps     Bug = "adder-swaps"      // an adder swaps two elements, which no linear sum of their lane can see
 	TermNudge      Bug = "term-nudge"       // TermBitFlip, by less than rounding could explain
 	TermBitFlip    Bug = "term-bit-flip"    // a partial sum changes in memory, after its hash was verified

@@ -54,6 +54,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.BusyStalls:       "less than a share: .*background true",
 		plant.BlindRetries:     "less than a share",
 		plant.StaleView:        "two histories",
+		plant.FalseTie:         "are tied, though they are independent",
 		plant.NoFence:          "two runs",
 		plant.NoAnchor:         "was lost with no cause",
 		plant.AnyDisk:          "two runs|two histories",
@@ -116,6 +117,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestGraceSeeds"}
 	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
 		return []string{"TestShareSeeds"}
+	case plant.FalseTie:
+		return []string{"TestMetroSeeds"}
 	case plant.GraceHang:
 		return []string{"TestAwaySeeds"}
 	case plant.YoungerStops:

@@ -53,6 +53,7 @@ func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
 func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
 func TestKindSeeds(t *testing.T)    { runSomeSeeds(t, *seedCount/6, RunKinds) }
 func TestStolenSeeds(t *testing.T)  { runSomeSeeds(t, *seedCount/15, RunStolen) }
+func TestMetroSeeds(t *testing.T)   { runSomeSeeds(t, *seedCount/15, RunMetros) }
 func TestShareSeeds(t *testing.T)   { runSomeSeeds(t, *seedCount/30, RunShares) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {

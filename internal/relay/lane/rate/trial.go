@@ -320,12 +320,18 @@ func (h *Hauls) conclude(table mesh.Table, self mesh.Pair, l *Link) {
 	made := time.Duration(f.QueueMs) * time.Millisecond
 	before, calm := l.queueIn(t.slot-listenBefore, t.slot-listenBefore+calmSlots-1)
 	met, timed := l.queueIn(t.slot-1, t.slot+1)
+	lasted := 0
+	for n := t.slot - 1; n <= t.slot+1; n++ {
+		if queue, _ := l.queueIn(n, n); queue > before+made/4 {
+			lasted++
+		}
+	}
 	switch rise := met - before; {
 	case made == 0 || calm < calmSlots-1:
 	case rise > made/2 && rise < 3*made/2+noQueue:
-		// Jitter may have risen at that moment, or another site's flood have filled an uplink, but hardly twice.
+		// Jitter or a burst of its own may have come at that moment, or another site's flood have filled an uplink, but hardly twice.
 		open := (self.From == t.heard.From || table[self.From].Uplink.Out == 0) && (self.To == t.heard.To || table[self.To].Uplink.In == 0)
-		if (open && calm == calmSlots && before < met/6) || t.seconded == t.heard || (m.tied && m.first == t.heard) {
+		if (open && calm == calmSlots && before < met/6 && lasted >= min(timed, 2)) || t.seconded == t.heard || (m.tied && m.first == t.heard) {
 			m.tied, m.first, m.apart = true, t.heard, 0
 		}
 		t.seconded = t.heard

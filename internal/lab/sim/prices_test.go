@@ -53,7 +53,7 @@ func TestStepsFollowPricesThatChangeWhileAJobRuns(t *testing.T) {
 				s.setPrices(1, c.slowdown)
 				took, gradients := step()
 				t.Logf("with a slowdown of %v a step takes %.2f times as long, and pays for %.2f gradients", c.slowdown, took/free, gradients)
-				overhead := 1.2 // of headers, parity and repairs
+				overhead := 1.2  // of headers, parity and repairs
 				if !controlled { // and hosts' own trees are rougher
 					overhead = 1.25
 				}

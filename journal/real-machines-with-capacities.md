@@ -43,3 +43,7 @@ The links are full from 0.2 to 0.6 s into a step, and then carry 65 to 85%. On 1
 I had expected the window or the new weights, and it is none of these. The links were steady, but their measured capacities were not: 100 to 300% of the truth as a step began, and then 65 to 135%, with a period of about 0.6 s.
 Thin links lost 7 to 36% of their packets meanwhile. These shapers give each sender its own queue and an equal share, and can be passed briefly.
 A plain token bucket of 150 ms does not imitate them: the simulator takes 2.07 s with one, and 2.13 without.
+
+## The rate control's answers
+
+**The question, written first.** Lanes now take a fall from their arrivals, the planner allows for swings, and a link may be held to its level. All were tuned on an imitation of these shapers. Do they gain on the real ones, or mistake machines' stalls for falls? A quarter of the size again.

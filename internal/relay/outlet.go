@@ -143,6 +143,9 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	case !o.affords(now, f):
 		f.Release()
 	default:
+		if class != wire.Control && o.memory[class] > maxQueued/8 { // credit counts only bytes
+			f.Trim()
+		}
 		o.queues[class].Push(entry{f, c, now})
 		o.count(f, 1)
 		fw.tickBy(now.Add(busyTick))
@@ -263,6 +266,7 @@ func (o *Outlet) Return(now time.Time, f *wire.Frame) {
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.fw.stats.Link.Add(s.Sent)
+	o.fw.stats.Spent += float64(s.Sent.Total()) / mesh.Gigabyte * o.policy().Price
 	o.delivered.bytes += s.Delivered
 	o.fates.report(s)
 	o.keep(now, s.Feedback)

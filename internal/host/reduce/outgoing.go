@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -109,6 +110,7 @@ func (out *outgoing) Sending(now time.Time) {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = a.atTail()
 		a.job.chunks++
+		a.firstSent = cmp.Or(a.firstSent, now)
 	}
 	if a := out.attempt; out.own {
 		a.handing.left += out.size

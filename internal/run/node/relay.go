@@ -134,7 +134,8 @@ func (r *Relay) connect(ctx context.Context) {
 	defer pairings.Stop()
 	pairings.Keep(ctx, r.farSites(), r.pair)
 	lan.Run(ctx, r.node, r.book, r.log, lan.Handler{
-		Choice: &r.duty.siblings,
+		Choice:  &r.duty.siblings,
+		Writers: r.packets.Writers,
 		Attach: func(id uint8, port access.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
@@ -294,6 +295,7 @@ var clientRoles = map[pki.Role]relay.Role{
 
 func (r *Relay) serveClient(conn *secure.Conn) error {
 	port := lan.NewPort(conn)
+	port.Writers = r.packets.Writers
 	role := clientRoles[conn.Peer.Role]
 	if conn.Purpose == secure.Watch {
 		role = relay.Watcher

@@ -15,12 +15,14 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// party is one host at each of some sites, on a network that shuffles and repeats their messages.
+// party is one group's members and their siblings, on a network that shuffles and repeats their messages.
 type party struct {
 	now     time.Time
 	rand    *rand.Rand
 	members []*member
+	hosts   []*member // siblings too, which have no attempts
 	letters []letter
+	spy     func(from, to mesh.Host, m *Message) // may be nil, and may alter the message
 }
 
 type letter struct {
@@ -50,19 +52,24 @@ func (m *member) Worked(now time.Time)                  { m.attempt.Advance(now)
 func (*member) Sent(int)                                {}
 func (*member) Arrived(time.Time, mesh.Site, int, bool) {}
 
-func newParty(sites int, cfg Config, seed uint64) *party {
+func newParty(sites int, cfg Config, seed uint64) *party { return newPartyOf(sites, 1, nil, cfg, seed) }
+
+func newPartyOf(sites, hostsEach int, weights []int, cfg Config, seed uint64) *party {
 	p := &party{now: time.Unix(1, 0), rand: rand.New(rand.NewPCG(seed, 0))}
-	var hosts [][]mesh.Host
-	for site := range mesh.Site(sites) {
-		hosts = append(hosts, []mesh.Host{{Site: site}})
+	hosts := make([][]mesh.Host, sites)
+	for i := range sites * hostsEach {
+		hosts[i/hostsEach] = append(hosts[i/hostsEach], mesh.Host{Site: mesh.Site(i / hostsEach), ID: uint16(i % hostsEach)})
 	}
 	cfg.SliceSize = 1 << 10
-	for _, h := range hosts {
-		t := transport.New(transport.Config{Self: h[0], Hosts: slices.Repeat([]int{1}, sites), Relays: []uint8{0}, Credentials: badge.Of(h[0]), Rand: p.rand}, p.now)
+	for _, h := range slices.Concat(hosts...) {
+		t := transport.New(transport.Config{Self: h, Hosts: slices.Repeat([]int{hostsEach}, sites), Relays: []uint8{0}, Credentials: badge.Of(h), Rand: p.rand}, p.now)
 		m := &member{Transport: t, party: p}
 		m.job = NewHost(m, t.Access, new(mesh.Numbering)).NewJob(1, cfg)
-		m.job.SetMembers(mesh.NewPlacement(hosts, nil), nil)
-		p.members = append(p.members, m)
+		m.job.SetMembers(mesh.NewPlacement(hosts, nil), weights)
+		p.hosts = append(p.hosts, m)
+		if h.ID == 0 {
+			p.members = append(p.members, m)
+		}
 	}
 	return p
 }
@@ -84,6 +91,8 @@ func (p *party) run(most int) {
 	for range most {
 		for _, m := range p.members {
 			m.attempt.Advance(p.now)
+		}
+		for _, m := range p.hosts {
 			m.job.host.RunTasks(p.now)
 		}
 		if len(p.letters) == 0 {
@@ -91,13 +100,21 @@ func (p *party) run(most int) {
 		}
 		i := p.rand.IntN(len(p.letters))
 		l := p.letters[i]
-		to, frame := p.members[l.To.Site], wire.Alloc(len(l.Head)+len(l.Body))
+		to := p.hosts[slices.IndexFunc(p.hosts, func(m *member) bool { return m.Self() == l.To })]
+		frame := wire.Alloc(len(l.Head) + len(l.Body))
 		m, err := Decode(append(append(frame.B[:0], l.Head...), l.Body...))
 		m.Frame = frame
 		if err != nil || !to.job.Admit(p.now, l.from, &m) {
 			panic("a member has sent a message that is not admitted")
 		}
-		if to.attempt.Op(m.Name).Deliver(p.now, m) != transport.Kept {
+		if p.spy != nil {
+			p.spy(l.from, l.To, &m)
+		}
+		deliver := to.job.Add
+		if to.attempt != nil {
+			deliver = to.attempt.Op(m.Name).Deliver
+		}
+		if deliver(p.now, m) != transport.Kept {
 			frame.Release()
 		}
 		if p.rand.IntN(3) > 0 {

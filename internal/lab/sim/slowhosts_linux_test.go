@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +30,21 @@ func TestSlowHostsPassEachSliceOnceFromTheirFirstStepUntilTheyRecover(t *testing
 	s.wait(time.Second)
 	took := job.step(size, 4, 0)
 	s.expect(took < onLinks*2, "once they had recovered a step took %v, where the links need %v", took, onLinks)
+}
+
+// One host of each site has over half of the bytes. By themselves those hosts would pass 1.6 times their input.
+func TestSiblingsAddAndForwardForBusyHosts(t *testing.T) {
+	const size, groups, skew, rate = 24 << 20, 4, 1.5, 5e6
+	s := begin(t, flawless(5, 2, groups, 10e6))
+	job := s.joinBulk()
+	for _, m := range slices.Concat(s.hostAt...) {
+		s.sicken(m, scenario.Illness{Mbps: rate / bytesPerMbit})
+	}
+	asLeaf := seconds(float64(scenario.Sizes(size, groups, skew, 4)[0]) / rate)
+	for step := range 3 {
+		s.wait(time.Second)
+		took := job.step(size, groups, skew)
+		t.Logf("step %d takes %v for %v", step, took, asLeaf)
+		s.expect(took < asLeaf*3/2 || step == 0, "step %d took %v, where a leaf needs %v", step, took, asLeaf)
+	}
 }

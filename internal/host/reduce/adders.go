@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,50 +12,54 @@ import (
 // A leader counts the room that a member's siblings have offered (siblings.go) as that member's, when it fits trees. The trees then
 // keep to the links that the plan chose. Afterwards it gives each slice that the member has no time for to the sibling that would finish soonest.
 
-// lending is what a column's hosts can borrow from their siblings.
-type lending struct {
-	// wanting is false if the slowest member, though not busy, would hold the group below the links' pace even as a leaf, and the others can do the rest.
-	// Other sites then add and forward at no cost, and each question would take from that member's time.
-	wanting bool
-	lent    []lenders // by rank; nil unless this host leads, and some sibling has room
-}
-
 // lenders is a member and those of its siblings that have room, by their places after it. Rates are as in a column, and 0 for the rest.
 type lenders struct {
 	member mesh.Host
 	rates  [1 + mostAdders]float64
 	works  [1 + mostAdders]float64 // a sibling's own, for each byte of the member's
+	spare  float64                 // of the siblings' rates
+}
+
+// lenders returns those of a rank, at a leader. ok is false if it has none.
+func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lenders, ok bool) {
+	l.member = j.placement.Host(group, rank)
+	o, limited := j.siblings.offers[l.member], c.limited.Has(mesh.Site(rank))
+	if rank == 0 {
+		o = &j.siblings.own
+	}
+	if o == nil || j.rank != 0 || o.member.work == 0 || now.Sub(o.heard) >= capacityLife || !(o.busy || (limited && !c.leafBound)) {
+		return l, false
+	}
+	n, scale := float64(len(j.sites)), float64(len(j.placement.Dealt[rank]))/float64(len(j.placement.Dealt[0]))
+	l.rates[0] = max(o.member.rate*scale, 1)
+	if limited {
+		l.rates[0] = j.capacities[l.member].rate * scale
+	} else if c.limited != 0 {
+		l.rates[0] = max(l.rates[0], c.slowest)
+	}
+	pace := l.rates[0]
+	if c.limited != 0 {
+		pace = min(c.linkPace, c.slowest)
+	}
+	for i, r := range o.rooms {
+		rate, work := r.rate*scale, r.work/o.member.work
+		if !r.limited && r.rate > 0 { // it has only had less to do
+			rate = max(rate, l.rates[0])
+		}
+		// The mean host passes a slice 2(n-1)/n times. It has longer than the pace says, since a member's results come most of a trip after its inputs leave.
+		if spare := rate - 2*(n-1)/n*work*headroom*pace; spare > 0 {
+			l.rates[i+1], l.works[i+1], l.spare = rate, work, l.spare+spare
+		}
+	}
+	return l, l.spare > 0
 }
 
 // lendRoom adds to the rates of a leader's column, which come to all, what its members' siblings have to spare. It returns the sum of that.
 func (j *Job) lendRoom(now time.Time, group uint32, c *column, all float64) (lent float64) {
-	n := len(j.sites)
-	passes := float64(2*(n-1)) / float64(n) // of each slice, by the mean host
-	c.wanting = j.siblings.busy || c.slowest >= min(c.linkPace, all/float64(n)/passes)
-	for rank := 0; rank < n && c.wanting && j.rank == 0; rank++ {
-		l := lenders{member: j.placement.Host(group, rank)}
-		o := j.siblings.offers[l.member]
-		if rank == 0 {
-			o = &j.siblings.own
-		}
-		if o == nil || o.work == 0 || now.Sub(o.heard) >= capacityLife || !c.limited.Has(mesh.Site(rank)) {
-			continue
-		}
-		l.rates[0] = c.rates[rank]
-		for i, r := range o.rooms {
-			rate, work := r.rate*float64(len(j.placement.Dealt[rank]))/float64(len(j.placement.Dealt[0])), r.work/o.work
-			if !r.limited && r.rate > 0 { // it has only had less to do
-				rate = max(rate, l.rates[0])
-			}
-			// A member's results come most of a trip after its inputs leave, so the step lasts longer than its pace says.
-			if spare := rate - passes*work*headroom*min(c.linkPace, c.slowest); spare > 0 {
-				l.rates[i+1], l.works[i+1] = rate, work
-				c.rates[rank], lent = c.rates[rank]+spare, lent+spare
-			}
-		}
-		if c.rates[rank] > l.rates[0] {
-			c.lent = mesh.Pad(c.lent, n)
-			c.lent[rank] = l
+	c.leafBound = c.slowest < min(c.linkPace, all/float64(2*(len(j.sites)-1)))
+	for rank := range j.sites {
+		if l, ok := j.lenders(now, group, rank, c); ok {
+			c.rates[rank], lent = c.rates[rank]+l.spare, lent+l.spare
 		}
 	}
 	return lent
@@ -73,17 +78,18 @@ type tally struct {
 }
 
 // nameAdders returns a slice's fitted trees, with an adder for each member that would finish late, and later than that adder.
-func (j *Job) nameAdders(f *fitter, t *schedule.Trees, bytes float64) *schedule.Trees {
-	if f.lent == nil && j.host.DrawAdder == nil {
+func (o *Op) nameAdders(f *fitter, t *schedule.Trees, bytes float64) *schedule.Trees {
+	j := o.attempt.job
+	if j.siblings.offers == nil && j.siblings.own.heard.IsZero() && j.host.DrawAdder == nil {
 		return t
 	}
 	adders := make([]uint8, len(j.sites))
 	for rank := range adders {
 		if j.host.DrawAdder != nil {
 			adders[rank] = j.host.DrawAdder()
-		} else if l := &f.lent[rank]; l.rates[0] > 0 {
+		} else if l, ok := j.lenders(o.attempt.now, o.name.Group, rank, &f.column); ok {
 			sitePasses := max(f.sites[rank][inward], f.sites[rank][outward]) / f.bytes
-			adders[rank] = f.split.of(l.member).give(l, partIn(t, rank), bytes, f.pace, sitePasses)
+			adders[rank] = f.split.of(l.member).give(&l, partIn(t, rank), bytes, cmp.Or(f.pace, l.rates[0]), sitePasses)
 		}
 	}
 	if slices.Max(adders) == 0 {

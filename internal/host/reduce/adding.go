@@ -77,7 +77,7 @@ func (o *Op) toAdder(now time.Time, m *Message, rank int) {
 	if m.adder != 0 {
 		age := max(a.job.host.age(now)-sl.priority, 0)
 		m.brief = append(sl.modes.append(sl.trees.Append(make([]byte, 0, 3*len(sl.trees.Adders)+32))), o.shift)
-		m.brief = wire.AppendNumbers(m.brief, uint64(age), uint64(sl.perHop), uint64(a.missing))
+		m.brief = wire.AppendNumbers(m.brief, uint64(age), uint64(sl.perHop), uint64(a.untilTail()))
 	}
 }
 
@@ -133,7 +133,7 @@ func (j *Job) Add(now time.Time, m Message) transport.Verdict {
 	}
 	r := wire.NewReader(m.Body)
 	t, how, shift := schedule.ReadTrees(&r, len(j.sites)), modes{transport.Mode(r.U8()), transport.Mode(r.U8())}, r.U8()
-	age, perHop, missing := r.Number(math.MaxInt64/2), r.Number(uint64(time.Hour)), r.Number(math.MaxInt64/2)
+	age, perHop, untilTail := r.Number(math.MaxInt64/2), r.Number(uint64(time.Hour)), r.Number(uint64(time.Hour))
 	m.Body = r.Rest()
 	i, size := int(m.slice), evenSize(m.spec.Size, j.cfg.SliceSize)
 	if r.Err() != nil || t.Hash != m.trees || max(how.reduce, how.spread) >= transport.Modes || shift > codec.MaxInputShift ||
@@ -153,7 +153,9 @@ func (j *Job) Add(now time.Time, m Message) transport.Verdict {
 	if m.Kind == kindInput {
 		o.shift = shift
 	}
-	o.attempt.missing = int(missing) // by which its chunks are urgent or not
+	if a, tail := o.attempt, now.Add(time.Duration(untilTail)); a.tail.IsZero() || tail.Before(a.tail) {
+		a.tail = tail
+	}
 	j.host.meter.in.add(now, len(m.Body))
 	return o.takeChunk(now, m)
 }

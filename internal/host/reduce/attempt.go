@@ -62,7 +62,9 @@ type Attempt struct {
 	asking       asking
 	handing      handing
 
-	adding map[addedOp]*Op // if it is an adder's
+	// At an adder.
+	adding map[addedOp]*Op
+	tail   time.Time // see untilTail
 
 	// At a leader.
 	loads      loads

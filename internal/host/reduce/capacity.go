@@ -134,7 +134,7 @@ type column struct {
 	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
 	pace      float64                // and with theirs
 	straggles bool                   // the slowest sets the pace, and the rest have time to spare
-	lending                          // see adders.go
+	leafBound bool                   // it would straggle if no sibling lent anything, so that adders cannot speed it
 }
 
 func (a *Attempt) column(now time.Time, group uint32) column {

@@ -25,7 +25,7 @@ func (a *Attempt) noteSurge(now time.Time) {
 // headStart returns by how much a slice that gets its trees now goes ahead of others, for each edge that it has yet to cross.
 // The last chunks on a link are then those that go no further. In mid-step that order would let the branches of a tree drift apart.
 func (a *Attempt) headStart(now time.Time, how modes) time.Duration {
-	if how.spread != transport.Edge || !a.sealed || !a.takesAtMost(a.treeless, lastStretch) {
+	if how.spread != transport.Edge || !a.sealed || a.takes(a.treeless) > lastStretch {
 		return 0
 	}
 	_, latency := a.job.scheduler.Pace(now)
@@ -34,17 +34,27 @@ func (a *Attempt) headStart(now time.Time, how modes) time.Duration {
 
 // atTail reports whether a lost packet's round trip would now delay the step: what is
 // left is no more than the last window, and the time that it takes to cross its trees.
-func (a *Attempt) atTail() bool {
+func (a *Attempt) atTail() bool { return a.untilTail() == 0 }
+
+// untilTail returns about how long it is until then. An adder has that from its briefs.
+func (a *Attempt) untilTail() time.Duration {
+	if a.adding != nil {
+		return max(a.tail.Sub(a.now), 0)
+	}
 	_, latency := a.job.scheduler.Pace(a.now)
-	return a.endsWithin(3*latency + lookahead)
+	return max(a.takes(a.missing)-3*latency-lookahead, 0)
 }
 
 // endsWithin reports whether the links can bring this host's missing results in that time.
-func (a *Attempt) endsWithin(span time.Duration) bool { return a.takesAtMost(a.missing, span) }
+func (a *Attempt) endsWithin(span time.Duration) bool { return a.takes(a.missing) <= span }
 
-// takesAtMost reports whether the links can do some of this host's work in that time.
-func (a *Attempt) takesAtMost(work int, span time.Duration) bool {
+// takes returns how long the links need for some of this host's work, up to an hour. A busy host has more of them than its siblings.
+func (a *Attempt) takes(work int) time.Duration {
 	j := a.job
 	rate, _ := j.scheduler.Pace(a.now)
-	return float64(j.travelling(work)) <= rate*span.Seconds()/float64(len(j.placement.Hosts[j.rank]))
+	part := 1 / float64(len(j.placement.Hosts[j.rank]))
+	if j.siblings.busy {
+		part = j.siblings.part
+	}
+	return time.Duration(min(float64(j.travelling(work))/max(rate*part, 1), time.Hour.Seconds()) * float64(time.Second))
 }

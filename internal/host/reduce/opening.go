@@ -130,7 +130,7 @@ func (o *Op) offerOpening(now time.Time) {
 	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
 	for i := range count {
 		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
-		share.Trees = append(share.Trees, j.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))
+		share.Trees = append(share.Trees, o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)

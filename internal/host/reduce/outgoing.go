@@ -107,6 +107,7 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
+		a.now = now
 		out.Urgent = a.atTail()
 		a.job.chunks++
 	}

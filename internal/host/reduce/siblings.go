@@ -10,8 +10,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A host that has met its limit, in a group that adders could speed, asks a few siblings what they have to do and can carry. It tells its leaders.
-// While no host has met its limit, nothing is asked or sent.
+// A host that wants adders asks a few siblings what they have to do and can carry, and tells its leaders. That is one that has far more than
+// its share of the site's work, or that has met its limit in a group that adders could speed. Otherwise nothing is asked or sent.
 
 const (
 	// mostAdders is how many siblings a host asks: those that follow it in its site. Its own input and result keep it busy
@@ -20,6 +20,8 @@ const (
 	askEvery   = 500 * time.Millisecond
 	// A host is busy if it has over busyShare times an even share of its site's work.
 	busyShare = 1.5
+	// If it seems to have nearlyAll, the table may have yet to hear of the others.
+	nearlyAll = 0.9
 	// retellRoom is the change in an answer that is worth a message.
 	retellRoom = 1.1
 )
@@ -27,14 +29,18 @@ const (
 // room is what a sibling has answered. The zero value has none.
 type room struct {
 	work    float64 // of its own in a step
-	rate    float64 // see capacity
+	rate    float64 // its limit, or else the most that it has carried
 	limited bool
 }
 
-// offer is the room that one host's siblings have, by their places after it.
+// rooms are those of a host's siblings, by their places after it.
+type rooms [mostAdders]room
+
+// offer is what one host has told its leaders.
 type offer struct {
-	work   float64 // of that host
-	rooms  [mostAdders]room
+	member room
+	busy   bool
+	rooms  rooms
 	serial uint64
 	heard  time.Time
 }
@@ -45,6 +51,7 @@ type siblings struct {
 	offers    map[mesh.Host]*offer // at a leader
 	lastWork  int                  // of this host's last large step
 	busy      bool                 // likewise
+	part      float64              // of its site's work, likewise
 	unlimited time.Time            // when it last knew of no limit
 }
 
@@ -68,9 +75,8 @@ func readRoom(r *wire.Reader) room {
 // like reports whether two offers would get the same work.
 func (o *offer) like(other *offer) bool {
 	near := func(a, b float64) bool { return a <= b*retellRoom && b <= a*retellRoom }
-	return near(o.work, other.work) && slices.EqualFunc(o.rooms[:], other.rooms[:], func(a, b room) bool {
-		return near(a.work, b.work) && near(a.rate, b.rate) && a.limited == b.limited
-	})
+	alike := func(a, b room) bool { return near(a.work, b.work) && near(a.rate, b.rate) && a.limited == b.limited }
+	return o.busy == other.busy && alike(o.member, other.member) && slices.EqualFunc(o.rooms[:], other.rooms[:], alike)
 }
 
 // ownRoom goes by the last large step too, since this one's operations may be still to come.
@@ -82,41 +88,58 @@ func (j *Job) ownRoom() room {
 	if m.capacity > 0 {
 		return room{float64(work), m.capacity, true}
 	}
-	return room{float64(work), max(m.peak*jump, 1), false}
+	return room{float64(work), max(m.peak, 1), false}
 }
 
-// askSiblings asks if this host has met its limit, and passes on the answers.
+// askSiblings asks if this host wants adders, and passes on the answers.
 func (a *Attempt) askSiblings(now time.Time) {
-	j, s := a.job, &a.asking
+	j, s, own := a.job, &a.asking, &a.job.siblings.own
 	hosts := len(j.placement.Hosts[j.rank])
 	if hosts == 1 || len(j.sites) <= 2 || a.pending == 0 || j.cfg.Codec.Lossy() || j.cfg.Schedule == Ring {
 		return
 	}
-	if !s.weighed && a.large && now.Sub(a.begun) > 2*TableLag { // before, the table may lack its siblings; later, one that is only slow has much of what is left
-		s.weighed, j.siblings.busy = true, a.partOfSite(now)*float64(hosts) > busyShare
-	}
-	if !j.ownRoom().limited {
-		j.siblings.unlimited = now
-		return
-	}
-	if own := &j.siblings.own; j.host.relaysFull() { // a chunk between siblings passes one of them
-		if own.rooms != [mostAdders]room{} {
-			own.rooms, own.heard = [mostAdders]room{}, now
-		}
-	} else if !now.Before(s.due) && (j.siblings.busy || now.Sub(j.siblings.unlimited) >= askEvery) { // a slow host's first measures are rough
+	if !now.Before(s.due) {
 		s.due = now.Add(meterEvery)
-		if i := slices.IndexFunc(a.ops, (*Op).mayHaveAdders); i >= 0 && a.column(now, a.ops[i].name.Group).wanting {
+		a.weighShare(now)
+		i, relaysFull := slices.IndexFunc(a.ops, (*Op).mayHaveAdders), j.host.relaysFull() // a chunk between siblings passes a relay
+		switch {
+		case i < 0:
+		case !relaysFull && a.wantsAdders(now, a.ops[i].name.Group):
 			s.due = now.Add(askEvery)
 			for place := range min(hosts-1, mostAdders) {
 				m := a.ops[i].message(kindAskRoom, 0)
 				m.adder = uint8(place + 1)
 				a.send(now, j.rank, m, transport.Message{Class: wire.Control})
 			}
+		case (relaysFull || own.busy) && own.rooms != (rooms{}): // leaders find for themselves when another no longer wants them
+			own.rooms, own.heard = rooms{}, now
 		}
 	}
-	if own := &j.siblings.own; own.heard.After(a.begun) {
+	if own.heard.After(a.begun) {
 		a.tellLeaders(now, own)
 	}
+}
+
+// weighShare finds, once in a large step, whether this host is busy. Later, one that is only slow has much of what is left.
+func (a *Attempt) weighShare(now time.Time) {
+	if elapsed := now.Sub(a.begun); !a.asking.weighed && a.large && elapsed > TableLag {
+		if part := a.partOfSite(now); part < nearlyAll || elapsed > 2*TableLag {
+			a.asking.weighed, a.job.siblings.part, a.job.siblings.busy = true, part, part*float64(len(a.job.placement.Hosts[a.job.rank])) > busyShare
+		}
+	}
+}
+
+// wantsAdders does not wait for a busy host to meet its limit. Its peers have as much to do, and one that adders relieve may not
+// meet it again. So it does without them only once a whole step has shown that nobody is near one.
+func (a *Attempt) wantsAdders(now time.Time, group uint32) bool {
+	j, s := a.job, &a.job.siblings
+	if s.busy {
+		return s.lastWork == 0 || now.Sub(j.limitSeen) < capacityLife
+	}
+	if !j.ownRoom().limited {
+		s.unlimited = now
+	}
+	return now.Sub(s.unlimited) >= askEvery && !a.column(now, group).leafBound // a slow host's first measures are rough
 }
 
 // relaysFull reports whether most of the site's have met their limits.
@@ -151,7 +174,7 @@ func (a *Attempt) tellLeaders(now time.Time, own *offer) {
 		if leader := j.placement.Host(o.name.Group, 0); o.mayHaveAdders() && !s.leaders[leader] {
 			s.leaders[leader] = true
 			m := o.message(kindSiblings, 0)
-			m.Body = wire.AppendNumbers(nil, s.told.serial, uint64(s.told.work))
+			m.Body = s.told.member.append(wire.AppendBool(wire.AppendNumbers(nil, s.told.serial), s.told.busy))
 			for _, r := range s.told.rooms {
 				m.Body = r.append(m.Body)
 			}
@@ -167,12 +190,12 @@ func (j *Job) hearSiblings(now time.Time, m *Message) bool {
 		said := readRoom(&r)
 		for place := range min(len(j.placement.Hosts[j.rank])-1, mostAdders) {
 			if r.Err() == nil && j.sibling(m.Group, j.rank, uint8(place+1)) == m.sender {
-				s.own.rooms[place], s.own.work, s.own.heard = said, j.ownRoom().work, now
+				s.own.rooms[place], s.own.member, s.own.busy, s.own.heard = said, j.ownRoom(), s.busy, now
 			}
 		}
 		return r.Err() == nil
 	}
-	said := &offer{serial: r.Number(math.MaxInt64), work: float64(r.Number(math.MaxInt64)), heard: now}
+	said := &offer{serial: r.Number(math.MaxInt64), busy: r.Bool(), member: readRoom(&r), heard: now}
 	for place := range said.rooms {
 		said.rooms[place] = readRoom(&r)
 	}

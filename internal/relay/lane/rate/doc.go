@@ -30,6 +30,7 @@
 //	ends.go     what is put down to the relays at its two ends
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
+//	squeeze.go  a link that has just shrunk, by the rate at which packets arrive
 //	flood.go    a link whose queue has grown to seconds
 //	share.go    the pulses
 //	way.go      whether TCP gets past a limit on UDP
@@ -39,6 +40,8 @@
 //	uplink.go   finding an uplink by the work that passes it
 //	joint.go    finding one before there is work
 //	allot.go    dividing all sites' uplinks among their links
+//	haul.go     links of several sites that share a queue in mid-path
+//	trial.go    finding which do
 //
 // Rates are bytes a second as the link counts them, headers included. Times are durations
 // since any start. Nothing here is safe for concurrent use.

@@ -115,7 +115,7 @@ func (a *Attempt) askSiblings(now time.Time) {
 			own.rooms, own.heard = rooms{}, now
 		}
 	}
-	if own.heard.After(a.begun) {
+	if !own.heard.Before(a.begun) {
 		a.tellLeaders(now, own)
 	}
 }

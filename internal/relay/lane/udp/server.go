@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/lan"
 	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/procs"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -19,6 +20,9 @@ import (
 
 // Server receives all of a relay's incoming lanes, on one port.
 type Server struct {
+	// Writers is for the ports that frames are delivered to. It is held during each burst of packets.
+	Writers *lan.Writers
+
 	conns    []*net.UDPConn
 	rejected atomic.Uint64
 
@@ -34,7 +38,7 @@ type incoming struct {
 
 // Listen binds a port. The caller must then call Run.
 func Listen(addr string) (*Server, error) {
-	s := &Server{lanes: make(map[uint32]*incoming)}
+	s := &Server{Writers: new(lan.Writers), lanes: make(map[uint32]*incoming)}
 	// The kernel deals lanes to sockets, so that they are opened in parallel.
 	for range min(runtime.NumCPU(), maxSockets) {
 		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
@@ -109,6 +113,8 @@ func (s *Server) read(conn *net.UDPConn) {
 	var from rawio.Peer
 	small, dropped := cramped(conn), uint32(0)
 	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
+	bursts := rawio.NewBursts(socket, s.Writers.Release)
+	defer bursts.End()
 	for reads := 0; ; reads++ {
 		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
@@ -122,6 +128,9 @@ func (s *Server) read(conn *net.UDPConn) {
 			dropped = overflows(conn)
 			limit.NoteSlowing(limit.SmallBuffers)
 		}
+		if !bursts.Open() {
+			s.Writers.Hold()
+		}
 		if err == nil {
 			now := time.Now()
 			size, stamp, reply := describe(control[:controlSize], n, now)
@@ -129,6 +138,7 @@ func (s *Server) read(conn *net.UDPConn) {
 				_, _ = socket.WriteMessage(due, reply, &from) // the next acknowledgement repeats this one
 			}
 		}
+		bursts.Add(n)
 	}
 }
 

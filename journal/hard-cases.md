@@ -28,7 +28,7 @@ No limit holds in all three runs. `hot-shards`, `swings`, `metros`, `eight`, `fr
 ## What stands in the way
 
 - `two-slow-hosts` takes about 5 s in its first step and 3.5 in later ones: the first is dealt out before anything has been measured.
-- A slow host is already a leaf, and no host yet adds for [its siblings](host-capacity.md#next-siblings).
+- A slow host is already a leaf. Since these runs, [its siblings add for it](adders.md).
 - The commit is unchanged, and is part of every figure.
 
 ## Not explained

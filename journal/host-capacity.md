@@ -81,12 +81,6 @@ a third of what it could after 0.6 s. A host serves its queues for the other sit
 A leaf likewise gets its first results after 0.45 s, so a host of `noisy-tenth` that is slow for a whole step needs about 2.35. `hot-shards` gains little (2.67 for 2.76), since its hot hosts are all full.
 Only all-reduce is fitted. A host's share of its site's work is taken to be even where sites have different numbers of hosts.
 
-## Next: siblings
+## Siblings
 
-Not built. A slow host is already a leaf, so siblings gain where a whole group is full and the rest of the site is not, as in `hot-shards`: from 1.67 times its input each way to once.
-
-1. Trees name an *adder* at each site, one of `Placement.Hosts`, which is the owner unless it is overloaded. Capacities of all the site's hosts are needed, so they would go in the table too.
-2. The owner sends its input to the adder as a partial sum of its own rank, and gets the result as a leaf does. The adder has no input, so `ranks` still counts each once, and the root's check stands.
-3. An adder has no such operation. It needs slots of its own, keyed by the message's name and spec, within the memory for early messages; and `Job.Admit` must accept it by the trees' hash.
-4. It votes with its site already. If it dies the view changes, as for any host. It must not let its step stop while it holds others' sums, which is so as long as it stops only at the outcome.
-5. A lossy codec would round the owner's input once more, and a reproducible star must get it raw; error feedback stays with the owner.
+They now add and forward for a slow or busy host: see [adders.md](adders.md).

@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -110,6 +111,7 @@ func (out *outgoing) Sending(now time.Time) {
 		a.now = now
 		out.Urgent = a.atTail()
 		a.job.chunks++
+		a.firstSent = cmp.Or(a.firstSent, now)
 	}
 	if a := out.attempt; out.own {
 		a.handing.left += out.size

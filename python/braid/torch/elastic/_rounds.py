@@ -14,6 +14,7 @@ from ..._arrays import Bytes
 from ...errors import BraidError, DivergedError, JobLostError
 from ...job import Job
 from .._layout import log
+from ._attributes import Undeclared
 from ._common import Common, Exchange
 from ._epochs import Verdict
 from ._member import Attempt, Member
@@ -30,9 +31,9 @@ _UNSYNCED = (
 class _Replica:
     """In place of Elastic's: no gradient leaves the site, and the buffers that travel are copies."""
 
-    def __init__(self, common: Common, rank: int) -> None:
+    def __init__(self, common: Common, rank: int, shards: int) -> None:
         self.teams = self.buffer_teams = common.teams
-        self.models, self.buffers = [common.model], Buffers(common.outgoing, rank)
+        self.models, self.buffers = [common.model], Buffers(common.outgoing, rank, shards)
         self.apply = self.buffers.apply
         self.with_gradients = self.reset_gradients = lambda *unused: None
         self.count_buffer_teams = lambda: common.teams
@@ -46,13 +47,16 @@ class Rounds(Member):
     Each step says where the scripts have stopped. Once all have, it counts nowhere, and its round is taken again as the last.
     """
 
-    def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, **state: Any) -> None:
-        super().__init__(min_sites, options, {"used": used, **state})
+    def __init__(self, min_sites: int, options: Mapping[str, Any], used: Used, sends_first: bool, **state: Any) -> None:
+        super().__init__(min_sites, options, {"used": used, **state}, state["common"].teams)
         self._used, self._common = used, state["common"]
         self.stopped_at: int | None = None  # the iteration at which the script has asked to end early
         self.timeout = self._job.timeout  # as it was given
         self._is_first_rank = self._site.rank == 0  # which a closed job cannot say
         self._lacks_seat = self._all_have_stopped = False
+        # If a round's fragment is sent before it trains, a sync may be the first to hold two rounds' first iterations.
+        self._looks += [Undeclared(self._replica.models, self._unsaved)] * sends_first
+        self._looked_in: dict[int, int] = {}  # by place in those, the round
 
     def attempts(self, rounds: int) -> Iterator[Attempt]:
         """A round comes again if its sync has not counted."""
@@ -67,7 +71,7 @@ class Rounds(Member):
                 log.warning("%s. It goes on waiting, since the others may be amid a round", error)
 
     def _new_replica(self, state: Mapping[str, Any]) -> Any:
-        return _Replica(state["common"], self.rank)
+        return _Replica(state["common"], self.rank, self._site.shards)
 
     def _fetch_state(self) -> Bytes:
         part = self._job._catch_up(math.inf)
@@ -79,12 +83,8 @@ class Rounds(Member):
         self._used.look_again()  # since a site is about to be compared with this one
         super()._share()
 
-    def _get_ready(self, iterations: float) -> bool:
-        if not self._common.early_end:
-            is_ready = super()._get_ready(iterations)
-            if not self._common.early_end:  # which a state that it has just fetched may have
-                return is_ready
-        return super()._get_ready(self._common.early_end[0] + 1)
+    def _end_now(self, iterations: float) -> float:
+        return self._common.early_end[0] + 1 if self._common.early_end else iterations
 
     def _explain(self, error: BaseException) -> None:
         if type(error) is JobLostError and not error.replaced:
@@ -133,7 +133,7 @@ class Rounds(Member):
         return any(self._site.exchange(holds))
 
     def from_each_rank(self, numbers: list[int]) -> list[list[int]]:
-        site, own = self._site, torch.tensor(numbers, dtype=torch.int64, device="cpu")
+        site, own = self._site.by_ranks(), torch.tensor(numbers, dtype=torch.int64, device="cpu")
         return site.all_gather([own], [len(own)] * site.size).view(site.size, -1).tolist()
 
     def ranks_agree_on(self, number: int) -> bool:
@@ -152,8 +152,20 @@ class Rounds(Member):
         for tensor in tensors:
             tensor.copy_(team.broadcast(tensor.flatten().clone(), 0).view(tensor.shape))
 
-    def unsaved_digests(self) -> list[tuple[str, int]]:
-        return self._unsaved.to_compare()
+    @property
+    def is_on_trial(self) -> bool:
+        """Whether its modules have yet to be compared with the members' since it jumped."""
+        return any(look.is_on_trial for look in self._looks)
+
+    def note_jump(self) -> None:
+        self._looked_in = {}
+        for look in self._looks:
+            look.is_on_trial = True
+
+    def look_at_modules(self) -> None:
+        """After a round's first iteration."""
+        self._looked_in[place := self.number % len(self._looks)] = self.number
+        self._looks[place].look(afresh=True, expects_a_site=True)  # its sync may be sent again for one
 
     def take_seat(self) -> bool:
         """Become a member before training, or return False if the next round cannot have this site's input."""
@@ -162,6 +174,9 @@ class Rounds(Member):
 
     def send(self, exchange: Exchange, lag: int, round_time: float) -> None:
         """A site that has returned or resumed may have begun its round just now, so it gets ``round_time`` more."""
+        for number in range(self.number, self.number - len(self._looks), -1):
+            place = number % len(self._looks)
+            self._looks[place].abstains = self._looked_in.get(place) != number
         self._job.timeout, self._returning_since = self.timeout + round_time, None
         buffers = self._replica.buffers
         self._send(*exchange.collectives())  # which writes the buffers' copies

@@ -19,7 +19,7 @@ And where the hosts of several well-linked sites are slow, making them leaves pu
 - **Asking** (`siblings.go`). A host asks the four siblings after it for their bytes and rates, and tells its leaders. It does so if it is *busy*, or if it has been at its limit for 0.5 s and could keep the links' pace as a leaf.
   A busy host stops once a whole step has shown no limit. Nobody asks where most relays are full, since each hand-over passes one.
 - **Choosing** (`adders.go`). The fitter sees the siblings' spare rate as the member's. A slice that the member has no time for then goes to whoever would finish soonest.
-- **Order** (`handing.go`). Inputs for adders leave in step with those that the member sends as a leaf, and take the relays in turn.
+- **Handing over** (`handing.go`). Chunks between siblings need no credit, so inputs have a window, lest they overflow a port. They take the relays in turn, which alone gains 0.14 s (2.24 for 2.38) now that a full port holds back the other chunks.
 
 Lossy codecs have no adders. To round the input on its way would add a rounding for each site, beyond the stated bound; to send it exactly takes four times the bytes, which is more than an adder saves.
 An adder's memory is bounded as a member's slots are, by the leaders' windows, and not by the limit for early messages: two adders that each refused the other's sums would wait for ever.
@@ -64,6 +64,7 @@ Errors are 0.02 to 0.1, so only the first two rows show a gain. **Adders do noth
 - **Asking whenever a host had met its limit** (21980ba6). `stolen-host` took 2.99 for 2.72, and as long if the answers were not used. Four new peers cost a host that is short of packets about a tenth of its step. Why so much was not traced.
 - **Counting half of the siblings' room** (3f4ddbc8), since half of an adder's bytes only pass between siblings. The fitter then moved children to thin links and long chains, while the hubs' siblings still had time.
 - **Taking the step's progress from the member's inputs.** They leave early, so an adder never saw the tail, and sent no parity. With no limit on any card, adders then cost 0.35 s. A wrong guess: that relays' equal shares starved the member.
+- **Inputs for adders in step with those that the member sends as a leaf** (21980ba6). It seemed to gain 0.1 s at first, and nothing once the rest was right: 2.21 for 2.22. Only its window is left.
 - Tried, with no gain beyond the noise, and not committed: pacing all inputs at the measured capacity (2.43 for 2.39); a sibling saying what it adds for others (2.33 for 2.32); an adder counting its sums in the backlog before they are ready;
   no detours from an adder; a busy leader's first window by its last share (2.20 for 2.23).
 - **A member that is a pure leaf** took 2.60 for 2.37. An adder passes a slice up to twice more than the member would, and Virginia's five cards together are the limit.

@@ -31,11 +31,9 @@ type outgoing struct {
 	attempt *Attempt
 	held    *held // may be nil
 	head    [headSize + codec.MaxHead]byte
-	size    int // of its chunk
-	work    int // that it counts for in the step's unheard
-
-	handed, own bool // it is this member's input: for its adder, or for its parent. See handing.go
-	after       int  // the bytes of the second kind that go before one of the first
+	size    int  // of its chunk
+	work    int  // that it counts for in the step's unheard
+	handed  bool // it is an input for an adder: see handing.go
 }
 
 // send sends m to a rank of its group.
@@ -55,12 +53,8 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	head := append(m.AppendHead(out.head[:0]), m.brief...)
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)
 	a.owner.Sent(out.size)
-	out.handed, out.own = m.Kind == kindInput, m.Kind == kindPartial && m.ranks.Len() == 1
-	if out.own {
-		a.handing.queued += out.size
-	}
+	out.handed = m.Kind == kindInput
 	if out.handed {
-		out.after = a.handing.queued
 		a.handing.waiting.Push(out)
 		a.handOn(now)
 	} else {
@@ -112,10 +106,6 @@ func (out *outgoing) Sending(now time.Time) {
 		out.Urgent = a.atTail()
 		a.job.chunks++
 		a.firstSent = cmp.Or(a.firstSent, now)
-	}
-	if a := out.attempt; out.own {
-		a.handing.left += out.size
-		a.handOn(now)
 	}
 }
 

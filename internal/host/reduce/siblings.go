@@ -47,17 +47,17 @@ type offer struct {
 
 // siblings is what a job knows of them in one view.
 type siblings struct {
-	own       offer
-	offers    map[mesh.Host]*offer // at a leader
-	lastWork  int                  // of this host's last large step
-	busy      bool                 // likewise
-	part      float64              // of its site's work, likewise
-	unlimited time.Time            // when it last knew of no limit
+	own      offer
+	offers   map[mesh.Host]*offer // at a leader
+	lastWork int                  // of this host's last large step
+	busy     bool                 // likewise
+	part     float64              // of its site's work, likewise
 }
 
 // asking is what an attempt has asked of its siblings, and told its leaders.
 type asking struct {
 	due     time.Time // when it next looks
+	sure    time.Time // since when the host has been at its limit
 	weighed bool      // it has found whether the host is busy
 	told    offer
 	leaders map[mesh.Host]bool
@@ -136,10 +136,11 @@ func (a *Attempt) wantsAdders(now time.Time, group uint32) bool {
 	if s.busy {
 		return s.lastWork == 0 || now.Sub(j.limitSeen) < capacityLife
 	}
-	if !j.ownRoom().limited {
-		s.unlimited = now
+	// A slow host's first measures are rough, one that has grown may be of a spell that is over, and in the tail it cannot tell the links' pace.
+	if m := &j.host.meter; a.asking.sure.IsZero() || m.capacity == 0 || m.capacity > retellRoom*m.measured || a.atTail() {
+		a.asking.sure = now
 	}
-	return now.Sub(s.unlimited) >= askEvery && !a.column(now, group).leafBound // a slow host's first measures are rough
+	return now.Sub(a.asking.sure) >= askEvery && !a.column(now, group).leafBound
 }
 
 // relaysFull reports whether most of the site's have met their limits.

@@ -16,7 +16,7 @@ And where the hosts of several well-linked sites are slow, making them leaves pu
 - **Counting once.** The slots, the trees' hash and the root's check of ranks are a member's. A restarted adder is in another view, so what it held is never mixed with what it gets.
   An adder that dies after it has voted is like a member that dies while it still forwards: the step cannot end without a change of view.
 - **Faults** go to the member, which cannot have voted, since it lacks that result. An adder decodes even what it only forwards, or damage would be blamed on the wrong site.
-- **Asking** (`siblings.go`). A host asks the four siblings after it for their bytes and rates, and tells its leaders. It does so if it is *busy*, or if it has been at its limit for 0.5 s and could keep the links' pace as a leaf.
+- **Asking** (`siblings.go`). A host asks the four siblings after it for their bytes and rates, and tells its leaders. It does so if it is *busy*, or if it has been at its limit for 0.5 s of this step, before the tail, and could keep the links' pace as a leaf.
   A busy host stops once a whole step has shown no limit. Nobody asks where most relays are full, since each hand-over passes one.
 - **Choosing** (`adders.go`). The fitter sees the siblings' spare rate as the member's. A slice that the member has no time for then goes to whoever would finish soonest.
 - **Handing over** (`handing.go`). Chunks between siblings need no credit, so inputs have a window, lest they overflow a port. They take the relays in turn, which alone gains 0.14 s (2.24 for 2.38) now that a full port holds back the other chunks.
@@ -32,11 +32,10 @@ Mean sync in seconds, first step included. "Without" is the same commit with the
 | --- | --- | --- | --- | --- |
 | `hot-shards` (6a51b05a) | 1.29 | 1.9 | 3.21, 3.29, 3.30 | **2.43, 2.37, 2.51** |
 | the same, before the last two rows of the next table (184d1268) | | | | 2.53 to 2.70, in six runs |
-REALHUBS
 
 *Slow hubs* is `hot-shards` with no skew, and cards of 3.6 Gbit/s only at hosts 0 and 3 of Oregon, Virginia, Dublin and Tokyo.
 
-| The simulator, 8 to 18 steps | Without | With |
+| The simulator, 8 to 18 steps, on 6a51b05a | Without | With |
 | --- | --- | --- |
 | `hot-shards` | 2.74 | 2.21 |
 | slow hubs | 2.64 | 2.16 |
@@ -48,6 +47,8 @@ REALHUBS
 | `two-slow-hosts`, `larkspur` | 3.280, 2.231 | the same |
 
 Errors are 0.02 to 0.1, so only the first two rows show a gain. **Adders do nothing for `noisy-tenth`, `stolen-host` and `eight`:** their slow hosts cannot keep the links' pace even as leaves, so the links have time for other sites to do that work.
+
+After the hosts' new credit and order came in, ten steps gave 2.26 for 2.89 in `hot-shards`, 2.31 for 2.85 with slow hubs, 2.86 for 2.84 in `noisy-tenth`, 2.90 for 2.86 in `stolen-host`, and no change in `full-hosts`, `uneven-machines` or `fragments`.
 
 `hot-shards` in the simulator, as each part came. They were not timed alone.
 
@@ -62,6 +63,7 @@ Errors are 0.02 to 0.1, so only the first two rows show a gain. **Adders do noth
 ## What failed
 
 - **Asking whenever a host had met its limit** (21980ba6). `stolen-host` took 2.99 for 2.72, and as long if the answers were not used. Four new peers cost a host that is short of packets about a tenth of its step. Why so much was not traced.
+- **Asking on a limit remembered from an earlier step.** Hosts that had recovered asked too, and `noisy-tenth` and `stolen-host` lost about 0.08 s. Without it, slow hubs get their adders a step later: 2.31 for 2.20.
 - **Counting half of the siblings' room** (3f4ddbc8), since half of an adder's bytes only pass between siblings. The fitter then moved children to thin links and long chains, while the hubs' siblings still had time.
 - **Taking the step's progress from the member's inputs.** They leave early, so an adder never saw the tail, and sent no parity. With no limit on any card, adders then cost 0.35 s. A wrong guess: that relays' equal shares starved the member.
 - **Inputs for adders in step with those that the member sends as a leaf** (21980ba6). It seemed to gain 0.1 s at first, and nothing once the rest was right: 2.21 for 2.22. Only its window is left.

@@ -24,8 +24,10 @@ const (
 	// A link that has collapsed is planned at no more than mostReturn times its reading.
 	mostReturn = 4
 	// Leaders assign aheadGain more for each unit of the mean square of links' changes, up to mostAhead.
-	aheadGain = 2 * time.Second
-	mostAhead = 1200 * time.Millisecond
+	// Up to calmChanges is the error of measuring them, for which a longer window would only cost time.
+	calmChanges = 0.06
+	aheadGain   = 2 * time.Second
+	mostAhead   = 1200 * time.Millisecond
 )
 
 // swings is how the links have been changing. Changes are counted as shares of a link's mean. The zero value has seen none.
@@ -91,5 +93,5 @@ func (s *swings) compare(net *network) {
 
 // ahead returns how much more work leaders should keep assigned than steady links need.
 func (s *swings) ahead() time.Duration {
-	return min(time.Duration(max(s.changes/max(s.count, 1)-swingPrior, 0)*float64(aheadGain)), mostAhead)
+	return min(time.Duration(max(s.changes/max(s.count, 1)-calmChanges, 0)*float64(aheadGain)), mostAhead)
 }

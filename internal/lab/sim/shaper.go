@@ -7,12 +7,16 @@ import (
 )
 
 // shaper holds a link to its capacity as a cloud does. Each sending machine has a queue of its own, and at every
-// period those that are busy are dealt equal shares. So after a rest each may send at the whole link's rate for a moment.
+// period those that were busy a period ago are dealt equal shares. So after a rest each may send at the whole link's rate for a moment.
 type shaper struct {
 	period  time.Duration
 	dealtAt time.Duration
-	queues  []link // by relay
+	queues  []link    // by relay
+	wanted  []float64 // by each, in the last period
 }
+
+// shaperBucket is that of each machine's queue. With it and the late shares, leads err as they do on real machines: see journal/shapers.md.
+const shaperBucket = 20 * time.Millisecond
 
 // shape puts every link behind a shaper.
 func (w *world) shape(period time.Duration) {
@@ -41,6 +45,8 @@ func (s *shaper) deal(now time.Duration, spec linkSpec) {
 		q := &s.queues[i]
 		wants[i] = (float64(q.carried) + q.backlog(now).Seconds()*q.capacity) / (now - s.dealtAt).Seconds()
 	}
+	s.wanted, wants = wants, s.wanted
+	spec.bucket = max(spec.bucket, shaperBucket)
 	spec.capacity = min(spec.capacity, fairShare(spec.capacity, wants))
 	for i := range s.queues {
 		q := &s.queues[i]

@@ -72,6 +72,7 @@ type Pace struct {
 	Jitter   time.Duration
 	Shared   bool  // other tenants fill the link, and make it overflow
 	Pulsing  bool  // send more in some slots and less in others
+	Yields   bool  // a queue that grows suddenly is the link's own, and a lane that meets one is to let it drain
 	Probe    Probe // the latest
 	Way      Way
 }

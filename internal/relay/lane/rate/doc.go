@@ -36,6 +36,7 @@
 //	way.go      whether TCP gets past a limit on UDP
 //	probe.go    measuring a link that has no work, and the budget for that
 //	proof.go    how far to believe a probe that nothing slowed
+//	level.go    a steady link whose measures waver
 //	site.go     what the links have in common
 //	uplink.go   finding an uplink by the work that passes it
 //	joint.go    finding one before there is work

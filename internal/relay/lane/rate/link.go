@@ -101,6 +101,7 @@ type Link struct {
 	peak     float64       // of the capacity, lately
 	fullAt   time.Duration
 	restedAt time.Duration // when it was last not fed
+	idleAt   time.Duration // when no site last had work
 	calm     time.Duration // for which it has been fed, and not full
 
 	reported, growth time.Duration // the queue that the lanes last saw, and how it had changed
@@ -126,6 +127,7 @@ type Link struct {
 
 	ends  ends
 	proof proof
+	level level
 	slump slump
 	loss  loss
 	flood flood
@@ -166,7 +168,7 @@ func (l *Link) become(next mode) {
 	}
 	switch {
 	case next == starting:
-		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
+		l.dropping, l.probe.failures, l.probe.begun, l.level = 0, 0, false, level{}
 	case next == own:
 		l.whole = l.capacity
 	case !l.pulsing():
@@ -183,7 +185,9 @@ func (l *Link) queueless() bool { return l.dropping > overflowSamples*mesh.SlotT
 
 func (l *Link) hasBucket() bool { return l.trunk.Clock < l.bucketUntil }
 
-func (l *Link) setCapacity(capacity float64) { l.capacity = l.limited(max(capacity, leastRate)) }
+func (l *Link) setCapacity(capacity float64) {
+	l.capacity = l.limited(max(l.level.hold(capacity), leastRate))
+}
 
 func (l *Link) limited(rate float64) float64 {
 	if l.trunk.Cap > 0 {
@@ -203,7 +207,7 @@ func (l *Link) blur() time.Duration { return 3*l.jitter + seconds(leastSample/l.
 // Learn takes in all that the lanes have reported.
 func (l *Link) Learn(t Trunk) {
 	if back := l.trunk.Clock - t.Clock; back > probeEvery { // the lead's clock has been set back
-		for _, at := range []*time.Duration{&l.probe.next, &l.probe.spare, &l.fullAt, &l.restedAt, &l.bucketUntil} {
+		for _, at := range []*time.Duration{&l.probe.next, &l.probe.spare, &l.fullAt, &l.restedAt, &l.idleAt, &l.bucketUntil} {
 			*at -= back
 		}
 		l.slump = slump{}
@@ -246,7 +250,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}
 	pace := mesh.Pace{Rate: rate / lanes, Capacity: capacity / lanes, Batch: batch * min(1, togetherLanes/lanes), Jitter: l.jitter,
-		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Probe: l.probe.Probe, Way: l.ways.present}
+		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Yields: l.yields(), Probe: l.probe.Probe, Way: l.ways.present}
 	pace.Probe.Rate /= lanes
 	if l.mode == shared {
 		pace.Loss = min(l.loss.recent, 2*mostChance)
@@ -324,6 +328,7 @@ func (l *Link) learn(s sample) {
 	} else {
 		l.learnSpare(s, span)
 	}
+	l.learnLevel(s, span, full)
 	if l.trunk.Clock <= l.undoUntil && l.part.queue > noQueue && l.queue < l.part.queue+targetQueue {
 		l.setCapacity(max(l.capacity, l.undo))
 		l.whole, l.undoUntil = max(l.whole, l.capacity), 0
@@ -488,7 +493,7 @@ func (l *Link) learnQueue(s sample) (growth time.Duration) {
 func (l *Link) Carried(t Trunk, rate float64, full bool) {
 	const firstGuess = 10e6 // TCP offers no cheap probe
 	elapsed := min(max(t.Clock-l.trunk.Clock, 0), slowMemory)
-	l.trunk, l.carried = t, true
+	l.trunk, l.carried, l.level = t, true, level{}
 	if l.mode == starting {
 		l.capacity = firstGuess
 	}

@@ -216,6 +216,7 @@ func (l *Link) learnProbe(s *slot) {
 		}
 		l.learnBucket(p.Slot-p.leadSlots(), p.Slot-1, l.history.at(p.Slot-1).Queue)
 	default:
+		l.level.probed(rate)
 		l.setCapacity(l.capacity + (rate-l.capacity)*weight(p.Length, l.jitter))
 	}
 	if filled && l.mode != starting && p.Rate < 3*l.capacity { // a bucket would have let it through, so the link had only shrunk

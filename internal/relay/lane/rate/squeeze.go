@@ -50,7 +50,7 @@ func (m *Meter) Acked(now time.Duration, inFlight int) {
 		}
 		a.rate, a.at, a.last, a.bytes = a.bytes/took.Abs().Seconds(), now, a.newest, 0
 		queued := m.delay-m.base > squeezeQueue+3*m.pace.Jitter+m.TimeFor(ownQueue)
-		if a.squeezedAt == 0 && a.stretched >= 2 && queued && !m.pace.Pulsing {
+		if a.squeezedAt == 0 && a.stretched >= 2 && queued && m.pace.Yields {
 			a.squeezedAt = now
 		}
 	}
@@ -92,14 +92,22 @@ type slump struct {
 	untested bool    // no later slot has been timed
 }
 
+// yields reports whether a squeeze would show that the link has shrunk. An uplink or a relay squeezes all the links that
+// pass it, and is found by the queue that they meet as work begins. A shaper squeezes a link that wavers all the time.
+func (l *Link) yields() bool {
+	alone := !l.part.pressed && l.part.queue == 0 && l.ends.noise < noQueue
+	return alone && l.mode == own && !l.level.wavers() && l.trunk.Clock-l.idleAt > slowMemory+l.feedbackTime()
+}
+
 // learnArrivals takes what the lanes say of their arrivals.
 func (l *Link) learnArrivals() {
 	const fallen, mostLooks = 1 / stretchGain, 3
 	now, arriving, s := l.trunk.Clock, l.trunk.Arrivals.all, &l.slump
 	squeezed := l.trunk.Arrivals.squeezed > arriving/2
 	lasting := s.looks > 0 && now-s.at < mostSqueeze && s.through >= l.history.now-lateSlots
-	// An uplink or a relay squeezes all the links that pass it, and none of them has shrunk.
-	alone := !l.part.pressed && l.part.queue == 0 && l.ends.noise < noQueue
+	if !l.trunk.Busy {
+		l.idleAt = now
+	}
 	switch {
 	case lasting && squeezed:
 		s.looks = min(s.looks+1, mostLooks)
@@ -107,7 +115,7 @@ func (l *Link) learnArrivals() {
 	case lasting && arriving > turnsGain*l.capacity: // only a machine had stalled, and what waited has now arrived
 		l.setCapacity(min(arriving, s.from))
 		return
-	case squeezed && alone && l.mode == own && arriving < fallen*l.capacity && arriving > leastPulsing:
+	case squeezed && l.yields() && arriving < fallen*l.capacity && arriving > leastPulsing:
 		*s = slump{from: l.capacity, at: now, looks: 1}
 		l.setCapacity(arriving)
 	default:

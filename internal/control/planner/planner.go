@@ -9,6 +9,7 @@
 //
 //	estimate.go              the table becomes a network of believed capacities, which with uplinks and hauls (haul.go) are the limits (limits.go)
 //	swing.go                 where links swing, those become what is to be expected a second later
+//	blink.go                 and those that keep going dark are spared
 //	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go), their detours (detour.go) and a ring (ring.go)
 //	rivals.go                how much of other jobs' links those detours may take
 //	thrift.go                where links have prices, the cheapest trees that are fast enough
@@ -41,6 +42,7 @@ type Planner struct {
 	version   uint64
 	estimator *estimator
 	swings    swings
+	blinks    blinks
 	packers   map[mesh.SiteSet]*packer
 	demand    *demandTracker
 	router    router
@@ -71,6 +73,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	rows := freshRows(table, p.config.Sites)
 	net := p.estimator.update(now, rows)
 	p.swings.forecast(now, net, rows.Busy())
+	p.blinks.discount(now, net)
 	net.addHauls(rows.Hauls())
 	net.lastUp = table.LastUp()
 	jobs := p.jobs(rows)

@@ -44,7 +44,7 @@ func (a *Attempt) send(now time.Time, rank int, m Message, how transport.Message
 // sendWith is send for a body that comes in two parts: prefix, which is copied, and m's.
 func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, how transport.Message) *outgoing {
 	out := &outgoing{Message: how, attempt: a}
-	a.unacked[out], m.Job, m.overloaded = true, a.job.id, a.job.saysOverloaded(now)
+	a.unacked[out], m.Job, m.overloaded = true, a.job.id, a.job.saysOverloaded(now, rank)
 	out.To, out.Type, out.Owner = a.job.sibling(m.Group, rank, m.adder), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {

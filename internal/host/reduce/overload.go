@@ -51,11 +51,11 @@ func (j *Job) spareUntil(when time.Time) {
 	}
 }
 
-// saysOverloaded reports whether this host's messages ask for raw chunks. A leader passes on what
+// saysOverloaded reports whether this host's messages to a rank ask for raw chunks. A leader passes on what
 // it has heard, because in a ring a host's chunks go to one neighbour and come from the other.
-// No other member does, or the news would go round for ever.
-func (j *Job) saysOverloaded(now time.Time) bool {
-	if j.rank == 0 {
+// No other member does, nor a leader to its siblings, or the news would go round for ever.
+func (j *Job) saysOverloaded(now time.Time, to int) bool {
+	if j.rank == 0 && to != 0 {
 		return now.Before(j.rawUntil)
 	}
 	return now.Before(j.host.load.until)
@@ -64,7 +64,7 @@ func (j *Job) saysOverloaded(now time.Time) bool {
 // reportOverload makes sure that an operation's leader hears, by saying again that this member has begun it.
 func (o *Op) reportOverload(now time.Time) {
 	j := o.attempt.job
-	if j.rank != 0 && j.saysOverloaded(now) && now.Sub(j.overloadReported) >= rawHold/2 {
+	if j.rank != 0 && j.saysOverloaded(now, 0) && now.Sub(j.overloadReported) >= rawHold/2 {
 		j.overloadReported = now
 		o.attempt.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}

@@ -38,14 +38,14 @@ type rooms [mostAdders]room
 
 // offer is what one host has told its leaders.
 type offer struct {
-	member room
-	busy   bool
-	rooms  rooms
-	serial uint64
-	heard  time.Time
+	member       room
+	busy         bool
+	rooms        rooms
+	view, serial uint64 // a host that restarts counts from 1 again, in another view
+	heard        time.Time
 }
 
-// siblings is what a job knows of them in one view.
+// siblings is what a job knows of them, while its members stay the same.
 type siblings struct {
 	own      offer
 	offers   map[mesh.Host]*offer // at a leader
@@ -196,7 +196,7 @@ func (j *Job) hearSiblings(now time.Time, m *Message) bool {
 		}
 		return r.Err() == nil
 	}
-	said := &offer{serial: r.Number(math.MaxInt64), busy: r.Bool(), member: readRoom(&r), heard: now}
+	said := &offer{view: m.View, serial: r.Number(math.MaxInt64), busy: r.Bool(), member: readRoom(&r), heard: now}
 	for place := range said.rooms {
 		said.rooms[place] = readRoom(&r)
 	}
@@ -206,7 +206,7 @@ func (j *Job) hearSiblings(now time.Time, m *Message) bool {
 	if s.offers == nil {
 		s.offers = map[mesh.Host]*offer{}
 	}
-	if known := s.offers[m.sender]; known == nil || said.serial > known.serial {
+	if known := s.offers[m.sender]; known == nil || said.view != known.view || said.serial > known.serial {
 		s.offers[m.sender] = said
 	}
 	return true

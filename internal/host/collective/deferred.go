@@ -148,6 +148,5 @@ func (e *Engine) reviewDeferred(now time.Time) {
 // over reports whether this host has done with an operation's step.
 func (op jobOp) over() bool {
 	j := op.job
-	view, _ := j.ledger.View()
-	return j.engine.job(j.id) != j || j.ledger.Err() != nil || op.View != view || op.Step < j.ledger.Next()
+	return j.engine.job(j.id) != j || j.isPast(op.Name)
 }

@@ -24,6 +24,11 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport
 		return transport.Repeated
 	case !ok || m.View != view || m.Step > next+1:
 		return transport.Refused
+	case m.Step > next && j.elastic != nil && j.elastic.ledger.Trying(): // its view may end with the step, and come again
+		return transport.Refused
+	}
+	j.furthest = max(j.furthest, m.Step)
+	switch {
 	case !j.reduction.Owns(m.Group):
 		return j.reduction.Add(now, m)
 	case s != nil && s.number == m.Step && s.detached:
@@ -38,6 +43,13 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport
 	}
 	j.keepEarly(m.Keep())
 	return transport.Kept
+}
+
+// isPast reports whether an operation can never run here. Nobody sends again what has been taken for it.
+// A fixed job has no view between a refusal and its abort, and may then go on in the same one.
+func (j *Job) isPast(name reduce.Name) bool {
+	view, ok := j.ledger.View()
+	return j.ledger.Err() != nil || name.Step < j.ledger.Next() || (name.View != view && (ok || j.elastic != nil))
 }
 
 func (j *Job) keepEarly(m reduce.Message) {

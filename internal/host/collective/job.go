@@ -70,6 +70,7 @@ type Job struct {
 
 	lastLooks reduce.Lease // see Step.LastLook
 	early     map[reduce.Name][]reduce.Message
+	furthest  uint64 // the last step that it has taken a message of
 	watched   []mesh.Host
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
@@ -407,9 +408,8 @@ func (j *Job) settle(now time.Time) {
 	if ok && !j.joined {
 		j.joined, j.next = true, j.ledger.FirstStep()
 	}
-	over := func(name reduce.Name) bool { return name.Step < latest.next || name.View != view }
-	j.dropEarly(over)
-	j.reduction.StopAdding(func(name reduce.Name) bool { return over(name) || latest.failed })
+	j.dropEarly(j.isPast)
+	j.reduction.StopAdding(j.isPast)
 	j.Notify()
 }
 

@@ -61,6 +61,9 @@ func (s *Step) rerunnable() bool {
 
 // spare returns the sites that a trial may go without (see commit/trial.go). If it comes to nothing, the caller must not notice.
 func (s *Step) spare() mesh.SiteSet {
+	if s.job.furthest > s.number { // the step has ended elsewhere, and a trial would drop what has come for the next
+		return 0
+	}
 	if !s.sealed || s.voted || s.detached || s.abandoned || s.spoilt || s.attempt.Spoilt() || s.replay != nil || s.observed || s.job.cfg.ErrorFeedback {
 		return 0
 	}

@@ -41,6 +41,7 @@ type Stage struct {
 	mu        sync.Mutex
 	actors    []*Actor // every process so far; a host's traffic goes to the last that is plugged in
 	held      map[[2]mesh.Site]time.Time
+	lagging   map[[2]mesh.Host]time.Duration // see lag
 	cut       func(from, to mesh.Host) bool
 	relays    [][]*stagedRelay // by site and id
 	lives     uint64           // that they have begun
@@ -160,6 +161,13 @@ func (s *Stage) Drop(cut func(from, to mesh.Host) bool) {
 	s.cut = cut
 }
 
+// lag makes what one host sends another take so much longer, and ends any other lag.
+func (s *Stage) lag(from, to mesh.Host, d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lagging = map[[2]mesh.Host]time.Duration{{from, to}: d}
+}
+
 func (a *Actor) Send(f *wire.Frame) bool {
 	s, from := a.stage, a.Core.Self()
 	if f.Kind() == wire.KindPacket && f.Sites() > 1 && f.Class() != wire.Control {
@@ -192,6 +200,7 @@ func (a *Actor) Send(f *wire.Frame) bool {
 	}
 	s.mu.Lock()
 	delay += max(time.Until(s.held[[2]mesh.Site{from.Site, to.Site}]), 0) * 999 / 1000 // so that they keep their order
+	delay += s.lagging[[2]mesh.Host{from, to}]
 	s.mu.Unlock()
 	time.AfterFunc(delay, func() {
 		for i, other := range s.reach(from, to) {

@@ -47,3 +47,17 @@ A plain token bucket of 150 ms does not imitate them: the simulator takes 2.07 s
 ## The rate control's answers
 
 **The question, written first.** Lanes now take a fall from their arrivals, the planner allows for swings, and a link may be held to its level. All were tuned on an imitation of these shapers. Do they gain on the real ones, or mistake machines' stalls for falls? A quarter of the size again.
+
+| In the order run | Sync of five steps | Mean | Half held, in steps 2 to 5 |
+| --- | --- | --- | --- |
+| 9915f0c4 | 2.85 2.69 2.47 2.45 2.42 | 2.58 | 2.12 |
+| a87331ba: falls from arrivals, swings, credit by reckoning, bursts | 2.74 2.49 2.40 2.27 2.26 | 2.43 | 2.04 |
+| that, with [the level](shapers.md) | 2.64 2.31 2.31 2.27 2.23 | 2.35 | 1.95 |
+| 9915f0c4 | 2.78 2.40 2.36 2.38 2.39 | 2.46 | 2.08 |
+| a87331ba | 2.85 2.47 2.56 2.54 2.60 | 2.60 | 2.08 |
+| with the level | **3.53** 2.43 2.70 2.28 2.36 | 2.66 | 1.99 |
+
+The level keeps beliefs at 97 to 110% of the truth, and brings the bulk about 0.1 s forward. The means do not show it: they follow one or two starved hosts, and the first step, which is dealt out on probes that the shapers let through.
+
+In two of the six runs, one of them on 9915f0c4, a link was first measured at under a tenth of its capacity, on two relays that lost a third of their time. It had reached only 15 and 35% after five steps.
+I blamed its trunk of one lane, and was wrong: with four, the simulator finds such a link no sooner. It has no peak to come back to, so it is never probed as a starved one, and takes three steps even on idle machines. That is not mended.

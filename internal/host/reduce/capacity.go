@@ -80,6 +80,7 @@ func (a *Attempt) followCapacity(now time.Time) {
 		if byRelays { // which shows in the table only after the wait does
 			m.doubt()
 		}
+		m.alone = j.fewLimited(now)
 		m.sample(now, ports.Carried, behind)
 		a.tried = a.tried || a.keepsUp(now, ports)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
@@ -95,6 +96,17 @@ func (a *Attempt) followCapacity(now time.Time) {
 	case a.tried:
 		a.tell(now, capacity{tried: true})
 	}
+}
+
+// fewLimited reports whether under a third of the other members of this host's groups have met their limits.
+func (j *Job) fewLimited(now time.Time) bool {
+	limited := 0
+	for h, known := range j.capacities {
+		if known.limited && now.Sub(known.heard) < capacityLife && h != j.host.sender.Self() {
+			limited++
+		}
+	}
+	return 3*limited < max(len(j.capacities), len(j.sites))-1
 }
 
 // keepsUp reports whether this host has been sending the first chunks of a large step, and has no more waiting than it has just carried.

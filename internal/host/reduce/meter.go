@@ -77,6 +77,7 @@ type meter struct {
 	measured float64       // what that was when the host was last behind
 	peak     float64       // the most that it has carried since it last had a limit
 	age      time.Duration // for which it has been behind at about that rate
+	alone    bool          // few of its peers have met their limits
 	sampled  time.Time
 	waited   time.Time // when it was last behind
 	behind   time.Time // since when; zero if it is not
@@ -104,6 +105,16 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 }
 
+// rate returns what the host has carried each way. A card has its capacity for each, but processors have one for both, so their host can send twice that
+// until chunks come to it. It cannot tell which binds. It takes the lower figure if others can do its work, since that is then the cheaper mistake.
+func (m *meter) rate(from time.Time) float64 {
+	in, out := m.in.rate(from), m.out.rate(from)
+	if m.alone {
+		return (in + out) / 2
+	}
+	return max(in, out)
+}
+
 // doubt forgets a measure that has not settled.
 func (m *meter) doubt() {
 	if m.age < settleTime {
@@ -113,10 +124,7 @@ func (m *meter) doubt() {
 
 func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
 	surely := m.behind.Add(queueLead - 3*meterEvery/2) // it may have been idle until the sample before
-	rate, settled := max(m.in.rate(surely), m.out.rate(surely)), now.Sub(m.behind) >= settleTime
-	if before := now.Add(-meterSpan); m.age < settleTime { // a stall in mid-step looks the same, and must not undo what the host has just carried
-		rate = max(rate, m.in.rate(before), m.out.rate(before))
-	}
+	rate, settled := m.rate(surely), now.Sub(m.behind) >= settleTime
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)
@@ -134,12 +142,15 @@ func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
 	case min(m.capacity, rate) >= m.measured*jump: // it has recovered, and is behind at its new rate
 		return
 	}
+	if m.age < settleTime { // a stall in mid-step looks the same, and must not undo what the host has just carried
+		m.measured = max(m.measured, m.rate(now.Add(-meterSpan)))
+	}
 	m.capacity = m.measured
 }
 
 func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	from := now.Add(-meterSpan / 2)
-	rate := max(m.in.rate(from), m.out.rate(from))
+	rate := m.rate(from)
 	// A stall looks like a limit at first. But a host may also have caught up only because its leader has held work back.
 	if calm := now.Sub(m.waited); calm >= meterSpan || (calm >= queueLead && rate > m.capacity*jump) {
 		m.doubt()

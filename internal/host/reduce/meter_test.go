@@ -55,3 +55,20 @@ func TestAMeterFollowsItsHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatIsAloneInBeingSlowSharesItsCapacityBetweenBothWays(t *testing.T) {
+	m := metered{meter{alone: true}, time.Unix(1, 0)}
+	m.pass(time.Second, 0, 4e6, true)
+	if math.Abs(m.capacity-2e6) > 0.1e6 {
+		t.Errorf("before any chunk has come to it, its capacity is %.0f", m.capacity)
+	}
+}
+
+func TestAStallInMidStepLeavesMostOfWhatAHostHasCarried(t *testing.T) {
+	m := metered{now: time.Unix(1, 0)}
+	m.pass(time.Second, 9e6, 9e6, false)
+	m.pass(100*time.Millisecond, 1e6, 1e6, true)
+	if m.capacity < 7e6 {
+		t.Errorf("its capacity is %.0f", m.capacity)
+	}
+}

@@ -20,16 +20,16 @@ from typing import Any
 import torch
 
 from ..._arrays import Bytes
-from ...errors import BraidError, DivergedError, ExcludedError
+from ...errors import BraidError, ExcludedError
 from .. import _compat
-from .._data._collectives import Collective
+from .._data._collectives import Collective, all_reduce
+from ._batches import GlobalBatches
 from ._epochs import Epochs, Verdict
 from ._member import MOST_REFUSALS, ONCE, Attempt, Member, OneLoop
-from ._packed import Packed
+from ._packed import Packed, joined
 from ._passed import Embargo
-from ._replica import Replica
+from ._replica import MOST_SITES, Replica, count_teams
 from ._state import Snapshot, Stateful
-from ._unsaved import advice_on
 
 _COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends: turn that off, and compile only the model"
 
@@ -54,10 +54,14 @@ class Elastic(Member):
         members: The sites whose gradients were in the last sum. It lacks this one while it replays what it missed.
     """
 
+    _takes_attributes = True
+
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
         self._snapshot: Snapshot | None = None  # while the iteration's sum has yet to count
         self._void = Embargo()
-        super().__init__(min_sites, options, state)
+        self._batches: GlobalBatches | None = None
+        self._batch_count, self._has_weights = 0, "weights" in (options or {})
+        super().__init__(min_sites, options, state, count_teams(state))
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """As iterations(), but each comes as an Attempt, whose `with` block catches ExcludedError."""
@@ -76,6 +80,22 @@ class Elastic(Member):
         """
         return OneLoop(self._loop(inspect.currentframe(), end, epoch), lambda attempt: attempt.iteration)
 
+    def batches(self, batches: GlobalBatches, count: int) -> Iterator[Attempt]:
+        """In place of attempts(), once: yield attempts until ``count`` batches have counted.
+
+        In each, ``batches`` has this rank's share. If the sum lacks a share, the attempt has not ``committed``, it leaves
+        no gradients, and the batch is dealt again.
+        """
+        if not self._unused or not any(part is batches for part in self._parts):
+            raise ValueError("give Elastic the GlobalBatches as a part of the state, and make batches() its only loop")
+        if self._has_weights or not self._replica.only_shards:
+            raise ValueError("batches() gives all ranks like shares of their own: it takes no weights or tensor parallelism")
+        self._batches, self._batch_count = batches, count
+        return OneLoop(self._loop(inspect.currentframe(), math.inf, 0), lambda attempt: attempt)
+
+    def _end_now(self, iterations: float) -> float:
+        return self._iteration + self._batch_count - self._batches.number if self._batches else iterations
+
     def _new_replica(self, state: Mapping[str, Stateful]) -> Replica:
         return Replica(state, self._sync, self.rank, self._add)
 
@@ -83,6 +103,9 @@ class Elastic(Member):
         self._least_commits = self._job.commits
         self._snapshot = self._state.snapshot(self._progress())
         self._replica.begin()
+        if self._batches:
+            site = self._site
+            self._batches.deal(self._job.site_ids[self.site], site.rank, site.size, site.shards * len(self._job.sites))
 
     # The sum.
 
@@ -95,28 +118,16 @@ class Elastic(Member):
                 raise BraidError(_COMPILED_AUTOGRAD)
             if not _compat.autograd.after_outermost_pass(self._end_pass):
                 raise BraidError("gradients must be reduced inside backward(), and not as a pipeline's schedule does")
-            self._undeclared.look(afresh=self._guard.wait <= 0)
+            self._undeclared.look(afresh=self._guard.wait <= 0, expects_a_site=self._job.returning)
         self._send(*collectives)
 
-    def _claim(self) -> list[int]:
-        return [*self._undeclared.claim(), *super()._claim()]
-
     def _counts(self, maxima: list[int]) -> bool:
-        length = self._undeclared.CLAIM_LENGTH
+        length = self._undeclared.claim_length
         return self._undeclared.counts(maxima[:length]) and Epochs.counts(maxima[length:])
 
     def _judge(self, maxima: list[int]) -> Verdict:
-        length = self._undeclared.CLAIM_LENGTH
-        verdict, self._least_commits = super()._judge(maxima[length:]), self._job.commits
-        if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
-            return verdict
-        if self._undeclared.is_on_trial:
-            self._leave_if_any(self._undeclared.judge(maxima[:length]), "another of its ranks lacks a change to its modules")
-        if not self._undeclared.counts(maxima[:length]):
-            return Verdict.VOID
-        if drifted := self._undeclared.accept(maxima[:length]):
-            raise DivergedError(drifted[0], self._job.members, [], advice_on(drifted[0]))
-        return verdict
+        self._least_commits = self._job.commits
+        return super()._judge(maxima)
 
     @_compat.dynamo.untraced_hook
     @torch.no_grad()
@@ -126,7 +137,7 @@ class Elastic(Member):
             if not has_raised:
                 self._replica.end_pass()
                 self._send(*self._replica.collectives(), *self._guard.collectives())
-                self._sum_until_it_counts()
+                self._sum_batch(self._batches) if self._batches else self._sum_until_it_counts()
         except BraidError as error:
             self._explain(error)
             raise
@@ -136,10 +147,20 @@ class Elastic(Member):
             if has_raised:  # or the others would wait for the rest of its gradients
                 self._job.close()
 
+    def _sum_batch(self, batches: GlobalBatches) -> None:
+        ranks = torch.zeros(MOST_SITES, dtype=torch.int64, device="cpu")
+        ranks[self._job.site_ids[self.site]] = self._site.size
+        self._send(all_reduce([ranks], "max"))
+        self._sum_until_it_counts()
+        factor = batches.count(ranks.tolist())
+        self._replica.scale_gradients(factor)
+        assert self._attempt
+        self._attempt.committed = bool(factor)
+
     def _sum_until_it_counts(self) -> None:
         while (verdict := self._commit()) not in (Verdict.AGREED, Verdict.UNEVEN):
             if verdict is Verdict.FOLLOW:
-                self._load(self._pack().whole(), [self.site], first=False)
+                self._load(joined(self._pack()), [self.site], first=False)
                 self._after_epoch = None
                 raise self._drop("the members have left this loop", ends_the_epoch=True)
             if verdict is Verdict.MISSED or (self._behind and not self._rejoins_its_iteration()):
@@ -180,7 +201,7 @@ class Elastic(Member):
 
     # The state.
 
-    def _pack(self) -> Packed:
+    def _pack(self) -> list[Packed]:
         return self._snapshot.pack() if self._snapshot else super()._pack()
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:

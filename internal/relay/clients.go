@@ -28,18 +28,17 @@ const senderLife = 100 * time.Millisecond
 
 // Client is a node of this site that has connected to the relay.
 type Client struct {
-	role        Role
-	id          uint16
-	port        access.Port
-	accounts    []account // by next site
-	attached    time.Time
-	told        time.Time // of the last status
-	owed        bool      // it has spoken, or been given credit, since
-	sparedUntil time.Time
-	sending     bool // it may be among some lane's senders
-	gone        bool
-	edition     uint32 // of the accusations that it has been told
-	roll        uint32 // likewise of the hosts, for a sibling
+	role     Role
+	id       uint16
+	port     access.Port
+	accounts []account // by next site
+	attached time.Time
+	told     time.Time // of the last status
+	owed     bool      // it has spoken, or been given credit, since
+	sending  bool      // it may be among some lane's senders
+	gone     bool
+	edition  uint32 // of the accusations that it has been told
+	roll     uint32 // likewise of the hosts, for a sibling
 
 	// The rest is not the Forwarder's. These are health's.
 	lag        mesh.Lag // a host's
@@ -182,7 +181,7 @@ func (fw *Forwarder) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) 
 	a.released[f.Class()] += uint32(len(f.B))
 	a.queued -= len(f.B)
 	a.untold += len(f.B)
-	if a.untold >= access.Window(o.status())/2 && !now.Before(c.sparedUntil) {
+	if a.untold >= access.Window(o.status())/2 {
 		fw.tell(now, c)
 	} else {
 		fw.owe(now, c)
@@ -247,18 +246,11 @@ func (fw *Forwarder) tickClients(now time.Time) {
 				}
 			}
 		}
-		answerTime := access.AnswerTime
-		if c.role == Host && fw.rows.Lag(mesh.Host{Site: fw.cfg.Site, ID: c.id}).Wait > 0 {
-			c.sparedUntil = now.Add(time.Second)
-		}
-		if now.Before(c.sparedUntil) {
-			answerTime *= 4
-		}
 		switch quiet := now.Sub(c.told); {
-		case nextBeat.Sub(c.told) > access.Heartbeat+access.AnswerTime, c.owed && quiet >= answerTime:
+		case nextBeat.Sub(c.told) > access.Heartbeat+access.AnswerTime, c.owed && quiet >= access.AnswerTime:
 			fw.tell(now, c)
 		case c.owed:
-			fw.tickBy(c.told.Add(answerTime))
+			fw.tickBy(c.told.Add(access.AnswerTime))
 		}
 	}
 }

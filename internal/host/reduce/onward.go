@@ -89,14 +89,6 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 	return onward
 }
 
-// awaited returns the ranks that a group waits for. Their results yield to no sum, or their cards would be idle early in a step, and full at its end.
-func (o *Op) awaited(now time.Time) mesh.SiteSet {
-	if hosts := o.attempt.column(now, o.name.Group); hosts.straggles {
-		return hosts.full(leafLoad)
-	}
-	return 0
-}
-
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
 // So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
 func (j *Job) toll(sl *slice) float64 {

@@ -273,7 +273,7 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	a, j, sl := o.attempt, o.attempt.job, o.slice(i)
 	j.shrinkage.note(sl.size, out.size())
-	onward, awaited := o.divide(now, sl), o.awaited(now)
+	onward := o.divide(now, sl)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
@@ -285,9 +285,6 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 				o.toAdder(now, &down, rank)
 			}
 			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			if onward[rank]&awaited != 0 {
-				yield -= spreadLater
-			}
 			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)

@@ -74,7 +74,7 @@ Forgetting a measure that has not settled, once they do, gives 3.36. These are s
 
 ## What stands in the way
 
-**On real processes `full-hosts` gains nothing:** [6.20, 6.26 and 6.74 s, for about 6.0 before](hard-cases.md). That has not been traced, and what follows is the simulator's account.
+**On real processes `full-hosts` gains nothing:** [6.20, 6.26 and 6.74 s, for about 6.0 before](hard-cases.md). [That has since been traced](full-cards.md), which also changed the measure and the slow start. What follows is the simulator's account.
 
 In `full-hosts` the loads are even to about 5%, and need 3.55 s. The rest is the commit, and hosts that are idle one way at each end of the step: a slice crosses three or four queues of 150 to 400 ms, and Seoul had received
 a third of what it could after 0.6 s. A host serves its queues for the other sites in turn, whatever the age of their slices. One order across them was not tried.

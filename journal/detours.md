@@ -88,5 +88,5 @@ In the network that was 23% slower, an edge's only path slumped. Unplanned detou
   | 4; all, and a pair | 3.28, 5.08 | **3.88**, 3.46 |
   | 4; two of three, which overlap | 3.87, 4.16 | **4.16, 4.40** |
 
-  In the last, each takes two of the other's links to spare one of its own. A toll on another busy job's links, at what they are worth to it, should end that.
+  In the last, each takes two of the other's links to spare one of its own. A toll on another busy job's links, at what they are worth to it, should end that. [Another rule](shares.md) has since.
 - Two sites could each send their whole input, and both add. That is the same bytes, and one delay less.

@@ -165,7 +165,8 @@ func (t *thrifty) tendForest(g *jobGraph, rate float64, budget *simplex.Budget, 
 		if round > 0 && fast != rising {
 			step = math.Sqrt(step)
 		}
-		if rising = fast; fast {
+		rising = fast
+		if fast {
 			t.perMoney = min(t.perMoney*step, most*unit)
 		} else {
 			t.perMoney = max(t.perMoney/step, least*unit)

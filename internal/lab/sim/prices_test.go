@@ -62,3 +62,16 @@ func TestStepsFollowPricesThatChangeWhileAJobRuns(t *testing.T) {
 		})
 	}
 }
+
+// From 0 to 1 there is a free link, and two detours that each pay twice. Twice the least time needs only half of one.
+func TestAStreamKeepsToThePlannedPartOfADearPath(t *testing.T) {
+	t.Parallel()
+	const size = 40 << 20
+	s := begin(t, cluster(4, 2, 1))
+	s.setPrices(1, 1)
+	began, before := s.now, s.spent()
+	s.delivered(s.addFlow(s.hostAt[0][0], s.hostAt[1][0], 0, behaviour{size: size, piece: 64 << 10}, behaviour{size: 1, piece: 1}, false))
+	pace, paid := size/(s.now-began).Seconds()/2e6, (s.spent()-before)*mesh.Gigabyte/size
+	t.Logf("it goes at %.2f of a link, and pays for %.2f times its bytes", pace, paid)
+	s.expect(pace > 1.3 && paid < 1.2*2/3, "one and a half links would pay for 0.67")
+}

@@ -72,7 +72,8 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 	}
 	for to, l := range links {
 		if m := &h.links[to]; l != nil && m.share > 0 {
-			if m.measure(clock, l); m.use >= 0.01 {
+			m.measure(clock, l)
+			if m.use >= 0.01 {
 				row.Uses = append(row.Uses, mesh.HaulUse{To: mesh.Site(to), Percent: uint8(min(100*m.use, math.MaxUint8))})
 			}
 		}
@@ -90,7 +91,8 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 			l.become(own)
 		}
 		gauge := gaugeOf(table, haul)
-		if m.gauged = gauge != self; m.gauged {
+		m.gauged = gauge != self
+		if m.gauged {
 			l.adopt(table[gauge.From].Links[gauge.To])
 			row.Links[to].Capacity = l.capacity * l.yield
 		}
@@ -99,7 +101,8 @@ func (h *Hauls) Share(clock time.Duration, table mesh.Table, site mesh.Site, lin
 
 // holds reports whether the link's tie still does.
 func (m *hauled) holds(table mesh.Table, self mesh.Pair, elapsed time.Duration) bool {
-	if m.first = table.FirstOf(m.first); m.first == self || !table.Up(m.first.From, m.first.To) { // its first may have been tied in turn
+	m.first = table.FirstOf(m.first) // which may have been tied in turn
+	if m.first == self || !table.Up(m.first.From, m.first.To) {
 		return false
 	}
 	first, met := table[m.first.From].Links[m.first.To], time.Duration(table[self.From].Links[self.To].QueueMs)*time.Millisecond

@@ -171,7 +171,7 @@ func (t *try) stop(l *Link) {
 
 func (h *Hauls) mayFlood(table mesh.Table, near *metros, self mesh.Pair, others []mesh.Pair, l *Link) bool {
 	t := &h.tries[self.To]
-	if h.at < t.due && t.due-h.at <= lastRetry || l.pulsing() || l.bloat.since != 0 {
+	if (h.at < t.due && t.due-h.at <= lastRetry) || l.pulsing() || l.bloat.since != 0 {
 		return false
 	}
 	most := widest(table, self, others)
@@ -259,7 +259,8 @@ func (t *try) endFlood(clock time.Duration, l *Link, hasHaul bool) {
 	if hasHaul {
 		retry = tiedRetry
 	}
-	if t.floods++; t.floods > 1 {
+	t.floods++
+	if t.floods > 1 {
 		t.due = clock + retry
 	}
 }
@@ -268,7 +269,8 @@ func (t *try) endFlood(clock time.Duration, l *Link, hasHaul bool) {
 func (l *Link) queueIn(first, last int64) (queue time.Duration, timed int) {
 	for n := first; n <= last; n++ {
 		if s := l.history.at(n); s.Number == n {
-			if s.settle(l.typical()); s.Timed {
+			s.settle(l.typical())
+			if s.Timed {
 				queue, timed = max(queue, s.Queue), timed+1
 			}
 		}

@@ -1,0 +1,48 @@
+# Planning under prices
+
+**Decision.** Prices and the allowed slowdown travel in each site's row. The planner finds the fastest mix as a yardstick, and then the cheapest
+whose rate is within the slowdown. Backlogs are evened out under a budget. Code: `planner/thrift.go`, `mesh/price.go`, `least/cost.go`.
+
+## The problem
+
+The fastest plan fills every link, whatever it costs. On Larkspur's links a step sent 19.4 GB between continents where 10.1 would do.
+
+## Choices
+
+| Question | Chosen | The other way |
+| --- | --- | --- |
+| What the operator says | a slowdown | A budget can be impossible. A price of time is hard to name, and a linear program jumps between corners under it |
+| Who knows the prices | everyone, from the table | With only the controller, hosts would undo the plan: they send results over idle links, and dear links are the idle ones |
+| Up to 12 sites | the same program, with the pace capped and money as the cost | Searching for a weight of money takes several solves |
+| More sites | the forest, with a weight of money that is searched for; a forest that is too slow is blended with the best so far | |
+| Backlogs | the fastest mix that costs at most 2% more | With no budget, every correction moves work to the idle dear links |
+
+The yardstick for cost is `least.Cost`, which shares no code with the planner. Money is one more limit there, and Newton's method finds the least that keeps the time.
+
+## Figures
+
+Drawn full meshes, priced by site, by link or by region, with slowdowns of 0 to 1, and a third of the jobs on only some sites (`TestPlansCostNearlyTheLeastThatTheirTimeAllows`):
+
+DRAWN
+
+`billed.json` in the simulator at 1/100, four steps. The bill counts every byte on the links, of which about a tenth is headers, parity and control.
+
+| Slowdown | Sync, s | Least cost | Bill over that | With no controller: sync; bill |
+| --- | --- | --- | --- | --- |
+| 0 | 1.84 | 1.46 | 1.10 | 1.99; 0.99 |
+| 0.5 | 2.21 | 1.19 | 1.13 | 2.37; 1.07 |
+| 1 | 2.42 | 1.10 | 1.14 | |
+
+REAL
+
+## What we got wrong
+
+- **With no controller, money was first weighed against the median dear link.** That link is idle, so the free ones looked late from the start: a slowdown of 0.5 saved 5% where 25% was there. It is now weighed against a busy link.
+- **A dead controller's last rate** was taken for the greatest. It may be slowed already, or date from before the links were measured.
+- A budget of 4% for backlogs was spent in every step, on time that nobody had asked for. It is 2%.
+
+## What is left
+
+- Rings, reproducible sums and rooted operations keep their shapes, and a ring's order ignores prices.
+- Detours under prices have no hysteresis: they are chosen afresh whenever a capacity moves by 1%.
+- Hosts fill every path that a route lists, so a stream may send more by a dear path than was planned, up to that path's window. Only plans were checked for streams.

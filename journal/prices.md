@@ -39,10 +39,10 @@ REAL
 
 - **With no controller, money was first weighed against the median dear link.** That link is idle, so the free ones looked late from the start: a slowdown of 0.5 saved 5% where 25% was there. It is now weighed against a busy link.
 - **A dead controller's last rate** was taken for the greatest. It may be slowed already, or date from before the links were measured.
+- **A cheap plan is not a cheap stream.** Hosts fill every path that is listed, so one paid 1.14 where 0.67 was planned. A dear path now waits for its turn.
 - A budget of 4% for backlogs was spent in every step, on time that nobody had asked for. It is 2%.
 
 ## What is left
 
 - Rings, reproducible sums and rooted operations keep their shapes, and a ring's order ignores prices.
 - Detours under prices have no hysteresis: they are chosen afresh whenever a capacity moves by 1%.
-- Hosts fill every path that a route lists, so a stream may send more by a dear path than was planned, up to that path's window. Only plans were checked for streams.

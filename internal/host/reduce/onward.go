@@ -42,6 +42,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 	if math.IsInf(toll, 1) {
 		spent = 0
 	}
+	_, priced := j.host.access.Table.Slowdown()
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -59,7 +60,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			case planned:
 			case j.host.access.Table.Tied(j.sites[newest], j.sites[rank]): // its haul is planned on another link
 				at += lastResort
-			case j.dearer(now, newest, rank, int(sl.trees.Spread[rank])):
+			case priced && j.dearer(now, newest, rank, int(sl.trees.Spread[rank])):
 				at += toll + draining + dearToll
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
@@ -111,7 +112,7 @@ func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
-	backlog := float64(table.Waiting(a, b)) / l.Capacity
+	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
 	if from == j.rank && table[a].Uplink.Out == 0 && !table.Tied(a, b) && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}

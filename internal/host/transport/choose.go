@@ -164,8 +164,13 @@ func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.
 		}
 	}
 	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
+	usable := func(p *ways.Path) bool { return p == quickest || (p.Delay <= latest && !p.Jammed() && p != avoid) }
 	for _, p := range planned {
-		if (p != quickest && (p.Delay > latest || p.Jammed() || p == avoid)) || (best != nil && p.Pass >= best.Pass) {
+		// A path that costs money takes only its part, and not what a cheaper one has no room for just now.
+		cheaperIsBehind := func(other *ways.Path) bool {
+			return other.Price < p.Price && other.Pass < p.Pass && usable(other) && !other.Jammed()
+		}
+		if !usable(p) || (best != nil && p.Pass >= best.Pass) || (p.Price > 0 && slices.ContainsFunc(planned, cheaperIsBehind)) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

@@ -58,12 +58,29 @@ func wildTable(rng *rand.Rand, sites int, chance float64) mesh.Table {
 	return table
 }
 
+// addWildTerms gives a table ties and prices, of which some make no sense.
+func addWildTerms(rng *rand.Rand, table mesh.Table) {
+	site := func() mesh.Site { return mesh.Site(rng.IntN(len(table) + 2)) }
+	firsts := []mesh.Pair{{From: site(), To: site()}, {From: site(), To: site()}}
+	priced := rng.IntN(2) == 0
+	for s := range table {
+		for range rng.IntN(4) {
+			table[s].Ties = append(table[s].Ties, mesh.Tie{To: site(), First: firsts[rng.IntN(2)]})
+		}
+		for i := 0; priced && i < int(site()); i++ {
+			table[s].Tariff.Prices = append(table[s].Tariff.Prices, []mesh.Money{0, 1, 20e3, 80e3, math.MaxUint64}[rng.IntN(5)])
+		}
+		table[s].Tariff.Slowdown = []uint32{0, 300, math.MaxUint32}[rng.IntN(3)]
+	}
+}
+
 // FuzzPlan checks that any tables give well-formed plans, and the same ones twice.
 func FuzzPlan(f *testing.F) {
-	for seed := range 120 {
+	for seed := range 200 {
 		f.Add(uint64(seed), uint8(seed%9), uint8(seed%4*seed))
 	}
 	f.Add(uint64(1), uint8(mesh.MaxSites), uint8(5))
+	f.Add(uint64(200), uint8(16), uint8(5))
 	f.Fuzz(func(t *testing.T, seed uint64, sites, wildness uint8) {
 		rng, n := rand.New(rand.NewPCG(seed, 0)), int(sites)%(mesh.MaxSites+1)
 		config := Config{Sites: n, JobSites: mesh.SiteSet(rng.Uint32()|rng.Uint32()) & mesh.Below(n)}
@@ -72,6 +89,9 @@ func FuzzPlan(f *testing.F) {
 		for i := range 2 + 32/(n+1) {
 			if i == 0 || rng.IntN(3) > 0 {
 				table = wildTable(rng, n, float64(wildness)/512)
+				if seed >= 120 {
+					addWildTerms(rng, table)
+				}
 			}
 			now = now.Add(time.Duration(rng.IntN(1000)-100) * time.Millisecond)
 			plan := first.Plan(now, table)

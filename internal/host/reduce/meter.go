@@ -18,7 +18,7 @@ const (
 	meterSpan  = 600 * time.Millisecond
 	leastSpan  = 60 * time.Millisecond
 	leastBytes = 2 * wire.ChunkSize
-	// queueLead is how long a host has been full by the time that its queue is noticed.
+	// queueLead is how long a host may have been full by the time that its queue is noticed.
 	queueLead = 100 * time.Millisecond
 	// Until it has been behind for settleTime, a rate may be low only because chunks are still on their way.
 	settleTime = 400 * time.Millisecond
@@ -78,6 +78,7 @@ type meter struct {
 	peak     float64       // the most that it has carried since it last had a limit
 	age      time.Duration // for which it has been behind at about that rate
 	sampled  time.Time
+	waited   time.Time // when it was last behind
 	behind   time.Time // since when; zero if it is not
 }
 
@@ -96,7 +97,8 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 	elapsed = min(elapsed, settleTime)
 	if behind {
-		m.measure(now, elapsed)
+		m.waited = now
+		m.measure(now, elapsed, float64(left)/elapsed.Seconds())
 	} else {
 		m.grow(now, elapsed)
 	}
@@ -109,13 +111,17 @@ func (m *meter) doubt() {
 	}
 }
 
-func (m *meter) measure(now time.Time, elapsed time.Duration) {
-	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
+func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
+	surely := m.behind.Add(queueLead - 3*meterEvery/2) // it may have been idle until the sample before
+	rate, settled := max(m.in.rate(surely), m.out.rate(surely)), now.Sub(m.behind) >= settleTime
+	if before := now.Add(-meterSpan); m.age < settleTime { // a stall in mid-step looks the same, and must not undo what the host has just carried
+		rate = max(rate, m.in.rate(before), m.out.rate(before))
+	}
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)
 		out, _ := m.out.since(m.behind)
-		m.measured = float64(max(in, out)+wire.ChunkSize) / now.Sub(m.behind).Seconds()
+		m.measured = max(float64(max(in, out)+wire.ChunkSize)/now.Sub(m.behind).Seconds(), leaving)
 	case rate == 0:
 		return
 	case m.age < settleTime:
@@ -133,7 +139,12 @@ func (m *meter) measure(now time.Time, elapsed time.Duration) {
 
 func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	from := now.Add(-meterSpan / 2)
-	switch rate := max(m.in.rate(from), m.out.rate(from)); {
+	rate := max(m.in.rate(from), m.out.rate(from))
+	// A stall looks like a limit at first. But a host may also have caught up only because its leader has held work back.
+	if calm := now.Sub(m.waited); calm >= meterSpan || (calm >= queueLead && rate > m.capacity*jump) {
+		m.doubt()
+	}
+	switch {
 	case rate == 0:
 	case m.capacity == 0:
 		m.peak = max(m.peak, rate)
@@ -141,9 +152,6 @@ func (m *meter) grow(now time.Time, elapsed time.Duration) {
 		m.capacity = rate
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
-	}
-	if m.capacity > 0 && m.age == 0 { // nothing has borne out its first word
-		m.capacity, m.measured = 0, 0
 	}
 	if m.capacity > mostGrowth*m.measured {
 		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump

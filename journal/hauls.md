@@ -35,6 +35,8 @@ Simulated `metros.json`, mean sync of its first two or three steps, 12 to 16 ste
 | and no stars in openings, alone | second steps 1.92, from 2.15 |
 | both, with stars that cross each haul once; and a flood may correct a bucket | 1.87 |
 
+Those stars (358d1a82) are gone again. The plan's own trees were as quick for 0.3 and 3 MB, and 0.07 s quicker for a second step.
+
 Keeping results off tied links gained nothing here. With edges kept off them even when jammed, it took the corpus's `hard-118` from 3.4 times its least to 2.0, and `hard-140` from 1.82 to 1.58.
 
 FIGURES
@@ -57,5 +59,4 @@ FIGURES
 - Floods need a rest of about a second. Relays that start under load find their hauls at the first one.
 - Tenants that arrive while several of a haul's links are busy are not tested for, so Braid gives way to them until one link has the haul.
 - A member that is narrower than its haul is believed to be as wide, until it carries the work.
-- A job's second step opens with stars, since its first openings are offered before the step is known to be large. Among metros that costs it 0.15 s.
 - The real-process chaos check does not draw metros; `TestMetroSeeds` does in the simulator.

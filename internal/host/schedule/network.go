@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -68,6 +69,14 @@ func into(n, site int) int  { return n*n + n + site }
 func pipeOf(table mesh.Table, from, to mesh.Site) int {
 	first := table.FirstOf(mesh.Pair{From: from, To: to})
 	return int(first.From)*len(table) + int(first.To)
+}
+
+// sharesHaul reports whether two of the links among some sites do.
+func sharesHaul(table mesh.Table, sites []mesh.Site) bool {
+	members := mesh.SetOf(sites...)
+	return slices.ContainsFunc(table.Hauls(), func(h mesh.Bottleneck) bool {
+		return len(slices.DeleteFunc(h.Links, func(l mesh.Pair) bool { return !members.Has(l.From) || !members.Has(l.To) })) > 1
+	})
 }
 
 // pipesOf returns those that a chain of sites passes through, in order.

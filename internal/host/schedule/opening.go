@@ -64,7 +64,7 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Open
 	var furthest float64
 	twoHops := math.Inf(1)
 	for rank := range n {
-		choice = append(choice, starOfMetros(s.access.Table, s.sites, rank, starsUp))
+		choice = append(choice, Star(rank, n))
 		furthest, twoHops = max(furthest, t.delay(0, rank)), min(twoHops, t.finish(choice[rank], 0, false))
 	}
 	for range openingParts {
@@ -76,6 +76,9 @@ func (s *Scheduler) Opening(now time.Time, hosts int, starsUp, large bool) *Open
 	o := &Opening{Direct: bounded(direct), Bytes: bounded(rate * openingCover * furthest)}
 	part := max(o.Bytes/openingParts+1, wire.ChunkSize)
 	o.Trees = slices.Clone(choice[n:][:o.Bytes/part+1])
+	if sharesHaul(s.access.Table, s.sites) { // a star would cross it once for each site
+		choice = choice[n:]
+	}
 	for i := 0; i < len(o.Trees) && !large; i++ {
 		o.Trees[i] = t.book(choice, float64(part))
 	}

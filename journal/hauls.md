@@ -39,7 +39,32 @@ Those stars (358d1a82) are gone again. The plan's own trees were as quick for 0.
 
 Keeping results off tied links gained nothing here. With edges kept off them even when jammed, it took the corpus's `hard-118` from 3.4 times its least to 2.0, and `hard-140` from 1.82 to 1.58.
 
-FIGURES
+A window longer by 12 ms a hop, since trees are now twice as deep, made steps 0.08 s slower. Three times the cost of height changed nothing.
+
+## On real processes
+
+An idle machine of 32 cores, `--scale 50 --relays 2 --hosts 1`, mean sync of four steps with the first. Every step was verified. The limit is 2.0, and the least 1.29.
+
+| | s | Dropped by queues | Relays' CPU, s |
+| --- | --- | --- | --- |
+| 9915f0c4 | 3.16, 3.03, 3.01 | 6.5 to 7.2% | 102 to 124 |
+| 358d1a82, alternately with that | 1.94, 2.16, 2.18 | 0.8 to 1.0% | 48 to 59 |
+| 7c2d5f42, later, with other work merged | 2.03, 2.04, 1.96 | 0.6 to 1.0% | 55 to 69 |
+
+**The limit does not hold.** Ten of the last twelve steps took 1.88 to 2.01 s, and two took 2.24 and 2.35; those two were not traced. The links' totals show one carrier for each haul in every run.
+The order of turns is not kept well, so one site of a metro may carry most of its hauls. What that costs is not known, and is the next thing to try: the planner could choose carriers for balance.
+
+## On drawn networks
+
+The corpus's metros: up to three, of two or three sites, with a haul for each pair of them, or for each sender, or none. Links swing, some of them every second. Time over the least, in the simulator:
+
+| | Median | Ninth in ten | Worst | Within 1.6 |
+| --- | --- | --- | --- | --- |
+| 24 used for tuning: before; after | 1.67; 1.43 | 2.37; 1.68 | 3.75; 1.88 | 45%; 83% |
+| 30 unseen (seeds 1000 to 1329): before; after, with other work merged | 1.78; 1.42 | 2.71; 1.61 | 3.38; 2.04 | 30%; 83% |
+
+The aim of nine in ten is missed. Of the slow tuning seeds, the four that were traced all had hauls that swing every second, and two had hauls found late.
+Where no sites are near, nothing floods: paired studies of 24 steps gave `larkspur` +0.4 ± 0.7% and `cloud` -1.3 ± 0.7%.
 
 ## What we got wrong
 

@@ -23,17 +23,23 @@ The yardstick for cost is `least.Cost`, which shares no code with the planner. M
 
 Drawn full meshes, priced by site, by link or by region, with slowdowns of 0 to 1, and a third of the jobs on only some sites (`TestPlansCostNearlyTheLeastThatTheirTimeAllows`):
 
-DRAWN
+| Sites; draws | Worst cost over the least | Worst time over that allowed |
+| --- | --- | --- |
+| 3 to 8; 60 | 1.000 | 1.005 |
+| 9 to 12; 6 | 1.000 | 1.006 |
+| 13 and 14, by the forest; 4 | 1.068 | 1.026 |
+
+Larger clusters were not compared, since the yardstick counts single links only up to 16 sites.
 
 `billed.json` in the simulator at 1/100, four steps. The bill counts every byte on the links, of which about a tenth is headers, parity and control.
 
 | Slowdown | Sync, s | Least cost | Bill over that | With no controller: sync; bill |
 | --- | --- | --- | --- | --- |
-| 0 | 1.84 | 1.46 | 1.10 | 1.99; 0.99 |
+| 0, with a budget of 4% for backlogs | 1.84 | 1.46 | 1.10 | 1.99; 0.99 |
 | 0.5 | 2.21 | 1.19 | 1.13 | 2.37; 1.07 |
-| 1 | 2.42 | 1.10 | 1.14 | |
+| 1, with a budget of 4% for backlogs | 2.42 | 1.10 | 1.14 | |
 
-REAL
+On real processes, once each on three busy cores at 1/300, slowdowns of 0 and 0.5 took 2.08 and 2.56 s, and were billed 1.84 and 1.59. Tables do not shrink with the scale, which probably explains the larger bills.
 
 ## What we got wrong
 

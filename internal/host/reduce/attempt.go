@@ -46,6 +46,7 @@ type Attempt struct {
 	sealed     bool
 	spoilt     bool // a check has failed here
 	lease      Lease
+	batches    batches
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
@@ -64,7 +65,9 @@ type Attempt struct {
 	asking       asking
 	handing      handing
 
-	adding map[addedOp]*Op // if it is an adder's
+	// At an adder.
+	adding map[addedOp]*Op
+	tail   time.Time // see untilTail
 
 	// At a leader.
 	loads      loads
@@ -132,6 +135,7 @@ func (a *Attempt) Advance(now time.Time) {
 	a.askSiblings(now)
 	a.assign(now)
 	a.review(now)
+	a.sendBatches(now)
 }
 
 // Done reports whether a sealed attempt holds all its results and has checked them, and then returns their digest.

@@ -31,7 +31,9 @@ Mean sync in seconds, first step included. "Without" is the same commit with the
 | Real processes | Least | Limit | Without | With |
 | --- | --- | --- | --- | --- |
 | `hot-shards` (6a51b05a) | 1.29 | 1.9 | 3.21, 3.29, 3.30 | **2.43, 2.37, 2.51** |
-| the same, before the last two rows of the next table (184d1268) | | | | 2.53 to 2.70, in six runs |
+| the same, before the last two rows of the last table (184d1268) | | | | 2.53 to 2.70, in six runs |
+| the same, with the hosts' new credit (73a9bb48) | | | not run | 2.53, 2.41, 2.38 |
+| slow hubs, four steps (73a9bb48) | 1.29 | | 2.89, 2.89, 2.93 | 2.86, 2.42, 2.53 |
 
 *Slow hubs* is `hot-shards` with no skew, and cards of 3.6 Gbit/s only at hosts 0 and 3 of Oregon, Virginia, Dublin and Tokyo.
 
@@ -76,7 +78,7 @@ After the hosts' new credit and order came in, ten steps gave 2.26 for 2.89 in `
 With no limit on any card the same scenario takes 1.92 s in the simulator, and 1.81 with even shards. So 1.9 needs gains that are not the hosts'.
 The hot host needs 1.1 s for its results, which begin after about 0.45 s, and the commit takes 0.15.
 
-- A first step takes 2.65 to 3.0 s on real processes: a host knows that it is busy only from the table, after 0.2 s, and it has no keys for the adders.
+- A first step takes 2.65 to 3.1 s on real processes: a host knows that it is busy only from the table, after 0.2 s, and it has no keys for the adders.
 - A member's card is idle inward for the first 0.4 s, and outward for the last. It could add early slices and forward late ones for nothing, if trees named an adder for each way.
 - Only all-reduce has adders, and not in a ring.
 

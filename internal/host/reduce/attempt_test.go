@@ -104,17 +104,24 @@ func (p *party) run(most int) {
 		frame := wire.Alloc(len(l.Head) + len(l.Body))
 		m, err := Decode(append(append(frame.B[:0], l.Head...), l.Body...))
 		m.Frame = frame
-		if err != nil || !to.job.Admit(p.now, l.from, &m) {
-			panic("a member has sent a message that is not admitted")
+		all, kept := []Message{m}, false
+		if m.Kind == KindBatch {
+			all, err = m.Unpack()
 		}
-		if p.spy != nil {
-			p.spy(l.from, l.To, &m)
+		for _, m := range all {
+			if err != nil || !to.job.Admit(p.now, l.from, &m) {
+				panic("a member has sent a message that is not admitted")
+			}
+			if p.spy != nil {
+				p.spy(l.from, l.To, &m)
+			}
+			deliver := to.job.Add
+			if to.attempt != nil {
+				deliver = to.attempt.Op(m.Name).Deliver
+			}
+			kept = deliver(p.now, m) == transport.Kept
 		}
-		deliver := to.job.Add
-		if to.attempt != nil {
-			deliver = to.attempt.Op(m.Name).Deliver
-		}
-		if deliver(p.now, m) != transport.Kept {
+		if !kept {
 			frame.Release()
 		}
 		if p.rand.IntN(3) > 0 {

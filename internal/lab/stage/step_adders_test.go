@@ -16,7 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-var adderSeeds = flag.Uint64("adder-seeds", 12, "how many drawn jobs with adders to run")
+var adderSeeds = flag.Uint64("adder-seeds", 12, "how many seeds each drawn test of adders runs")
 
 // bootWithAdders starts a process whose leaders name adders at these places, in turn at random.
 func (s *Stage) bootWithAdders(site, id int, places ...uint8) *Actor {

@@ -1,12 +1,15 @@
 package stage
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Host a/1 hears its delegate late. So it has taken chunks of step 1, for itself or as an adder, when it is told how step 0 was going.
@@ -70,4 +73,71 @@ func (s *Stage) hearLate(sites int, cfg braid.JobConfig, cut time.Duration, grou
 			s.Errorf("host %d lacks the next step's sum: %v", host, err)
 		}
 	})
+}
+
+// Each pair of hosts has its own changing delay, sites are cut off for less than the patience, and callers abort. No step may then wait for a deadline.
+func TestNoStepHangsAmongHostsThatHearEachOtherLate(t *testing.T) {
+	t.Parallel()
+	for seed := range *adderSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sites := 2 + int(seed%2)
+			Perform(t, sites, 2, func(s *Stage) { s.stepAmidLags(sites, seed) })
+		})
+	}
+}
+
+func (s *Stage) stepAmidLags(sites int, seed uint64) {
+	cfg := braid.JobConfig{Schedule: []braid.Schedule{braid.Auto, braid.Trees}[seed/2%2]}
+	if seed%8 >= 4 && sites > 2 {
+		cfg.MinSites, cfg.Patience = 2, 5*time.Second
+	}
+	var actors []*Actor
+	for i := range 2 * sites {
+		actors = append(actors, s.bootWithAdders(i/2, i%2, 0, 1, 1))
+	}
+	jobs, groups := s.JoinAll(cfg, actors...)
+	go s.lagAndSplit(sites, rand.New(rand.NewPCG(seed, 0)))
+	Together(len(jobs), func(host int) {
+		for number := range uint64(20) {
+			step, err := jobs[host].Begin(s.Within(time.Minute))
+			if err != nil {
+				s.Errorf("host %d begins no step: %v", host, err)
+				return
+			}
+			r := rand.New(rand.NewPCG(seed, 1+number))
+			c := drawnCall{dtype: braid.I32, reduction: braid.Sum, count: []int{10, 40_000}[r.IntN(2)], seed: number}
+			dst := make([]byte, 4*c.count)
+			step.AllReduce(s.Context(), groups[host], dst, c.encode(func(at int) int { return c.input(host/2, at) }), c.dtype, c.reduction)
+			step.Seal()
+			if r.IntN(2*len(jobs)) == host {
+				time.AfterFunc(time.Duration(r.IntN(4000))*time.Millisecond, func() { step.Abort("drawn") })
+			}
+			err = step.Commit(s.Within(time.Minute))
+			aborted, _ := errors.AsType[*braid.AbortedError](err)
+			switch {
+			case errors.Is(err, braid.ErrExcluded), err == nil && len(step.Members()) < sites:
+				return
+			case err == nil && !c.isRight(dst, slices.Repeat([]int{1}, sites)):
+				s.Errorf("host %d has a wrong sum in step %d", host, number)
+			case err != nil && (aborted == nil || (aborted.Cause != braid.Requested && aborted.Cause != braid.Silent)):
+				s.Errorf("host %d: %v", host, err)
+				return
+			}
+		}
+	})
+}
+
+func (s *Stage) lagAndSplit(sites int, r *rand.Rand) {
+	pause := func(mostMs int) { time.Sleep(time.Duration(r.IntN(mostMs)) * time.Millisecond) }
+	for range 10 {
+		from := hostOf(mesh.Site(r.IntN(sites)), r.IntN(2))
+		to := hostOf([]mesh.Site{from.Site, mesh.Site(r.IntN(sites))}[r.IntN(2)], 1-int(from.ID))
+		s.lag(from, to, time.Duration(r.IntN(1000))*time.Millisecond)
+		pause(1000)
+		s.Split(mesh.Site(r.IntN(sites)))
+		pause(3000)
+		s.Split()
+		pause(1500)
+	}
 }

@@ -24,7 +24,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
-- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
+- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level
+- [swings.md](swings.md): links that swing or blink, and why finding rises sooner gained nothing
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [reordering.md](reordering.md): lanes measure how far packets are overtaken

@@ -59,6 +59,35 @@ Averaging three slots, by itself, took a shaped first step from 2.50 to 2.45 s (
 - **"A link whose first probe met a plain queue has no tokens."** One lane alone meets exactly that. Each probe that is believed widens the trunk, and each new lane brings its own allowance.
 - **"The bound made one step take 4.5 s for 3.7."** From four nearby starts the old rule took 4.2 to 5.7 s on that step, and the new 4.2 to 4.5. The 3.7 was luck.
 
+## Links that waver
+
+**Decision.** A link keeps its level, a mean over 2 s of being pressed. Once its capacity has been far above that and come back, it is held within 4% of the level, until it is 150 ms of its work ahead or behind (`rate/level.go`).
+
+On [126 real machines](real-machines-with-capacities.md) steady links were believed to carry 100 to 300% of the truth as a step began, and 65 to 135% later. The simulator shows the same once its shaper deals shares one period late,
+gives each machine a bucket of 20 ms, and machines stall: 1.18 ± 0.31 of the truth in a step's first 0.6 s, and then 1.05 ± 0.23.
+
+Larkspur's mean capacities, `-shrink 40 -relays 10 -lane 20 -shaper 50ms`, with stalls of 15 ms for up to a fifth of the time. Each row is 16 or 24 steps, ± 0.025 s.
+
+| | Sync | Repairs |
+| --- | --- | --- |
+| no shaper or stalls | 2.14 | 0.003 |
+| before | 2.40 | 0.044 |
+| told the truth; in the table only | 2.17; 2.29 | 0.010; 0.034 |
+| never believed over 1.05 of the truth; never under 0.95 | 2.25; 2.36 | 0.013; 0.048 |
+| slowed probes bounded like the others | 2.37 | 0.042 |
+| the planner's forecast, with less doubt | 2.40 | 0.042 |
+| believing the capacity as far as it has forecast (250387ac) | 2.41 | 0.039 |
+| a ceiling at the level | 2.34 | 0.026 |
+| **held to the level, after one bluff;** after two | 2.31; 2.34 | 0.026; 0.030 |
+
+As it stands, with `-stall 8ms`, it takes 2.29 s against 2.37. On `larkspur`, holding after one bluff cost 0.02 s and after two 0.015, both within the noise. One large bluff counts, or two small: after one small one a clean link had passed for wavering.
+On the real machines an earlier form kept beliefs at 97 to 110%, and half of the hosts held their results about 0.12 s sooner in later steps (two runs of five).
+
+We expected the forecast to win, since it has no thresholds. But a shaper's excursion outlasts a round trip, so it seems to be borne out.
+
 ## What is left
 
-A link that swings behind a shaper still takes 3.0 s for 2.6: no short probe can see it slump.
+- **The first step** starts from 1.44 ± 0.39 of the truth, and takes 2.50 s where the truth gives 2.22. One more first probe, of 300 ms at 1.3 times what was found, gave 1.03 ± 0.06 and 2.29 s; one of 150 ms gave nothing.
+  It was not kept: it costs a third of a step's bytes on every network, and links would have to take turns, or each would measure its part of an uplink.
+- A link that swings behind a shaper took 3.0 s for 2.6: no short probe can see it slump. That was not timed again.
+- A link that wavers ignores a probe's rise, and follows a fall by half about 0.4 s later than another.

@@ -33,7 +33,7 @@ Simulated `swings`, 24 steps in six worlds, ± 0.14 s. With all of them it takes
 | the forecast and the longer window | 9.14 | 1.11 |
 | resending later | 8.31 | 1.29 |
 | measuring by arrivals | 8.18 | 1.23 |
-NOWIDE
+| refusing narrower detours | 7.96 | 1.23 |
 
 In a regression over random settings, the window alone gave 0.3 s and the mean alone 0.16. `larkspur` and `gusty` did not move with any of them, within 0.06 s.
 On `larkspur` even the truth, 0.15 s late, gains only 0.09 s, and on `gusty` 0.33. Sparing a link that blinks took `blinking-link-of-six` from 2.30 s to 2.18.

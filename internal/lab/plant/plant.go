@@ -51,6 +51,9 @@ const (
 	NoCheck      Bug = "no-check"      // a site votes and commits before its relays have said that the run is open
 	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
+	// LostNotice acknowledges a batch though one of its notices has been deferred.
+	LostNotice Bug = "lost-notice"
+
 	// Where a cluster has one relay.
 	NoAnchor    Bug = "no-anchor"    // no life follows another, so any restart loses the jobs
 	AnyDisk     Bug = "any-disk"     // a life follows the last, whatever its disk's mark

@@ -26,7 +26,8 @@ func TestAFallIsBelievedBeforeItsQueueHasBeenCrossed(t *testing.T) {
 					t.Errorf("the lanes sent %v of the old rate", blind)
 				}
 				for range 100 {
-					if l.run(20 * ms); l.lead.trunk.Whole != 0 {
+					l.run(20 * ms)
+					if l.lead.trunk.Whole != 0 {
 						t.Fatal("its own queue has passed for tenants'")
 					}
 				}

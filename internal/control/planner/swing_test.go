@@ -51,7 +51,8 @@ func TestALinkThatCollapsesAmongOthersThatSwingIsNotPlannedAtItsMean(t *testing.
 	for l := range net.up {
 		net.up[l], net.capacity[l] = true, 0.001
 	}
-	if s.forecast(s.at.Add(time.Millisecond), net, true); net.capacity[0] > 0.001*mostReturn {
+	s.forecast(s.at.Add(time.Millisecond), net, true)
+	if net.capacity[0] > 0.001*mostReturn {
 		t.Errorf("it is planned at %v", net.capacity[0])
 	}
 }

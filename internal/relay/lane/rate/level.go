@@ -71,7 +71,8 @@ func (l *Link) learnLevel(s sample, span time.Duration, full bool) {
 	if rate := l.loss.passed(s.sent, s.lost) / span.Seconds(); full || (v.span >= leastLevel && rate > v.rate) {
 		v.observe(rate, span)
 	}
-	if v.claim = max(v.claim, l.capacity); full && v.span >= leastLevel && l.capacity < (1+levelBand)*v.rate {
+	v.claim = max(v.claim, l.capacity)
+	if full && v.span >= leastLevel && l.capacity < (1+levelBand)*v.rate {
 		if v.claim > bluffGain*v.rate && !v.changed {
 			v.bluffs += v.claim/v.rate - 1
 		}

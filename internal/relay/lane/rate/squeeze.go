@@ -128,7 +128,8 @@ func (l *Link) learnArrivals() {
 // testSlump takes a sample. The lanes have let the link drain, so if it has no queue then, nobody else has taken what it lost.
 func (l *Link) testSlump(s sample) {
 	if l.slump.untested && s.timed && s.fed() {
-		if l.slump.untested = false; l.mode == own && !l.longQueue() && !l.loss.overflowing {
+		l.slump.untested = false
+		if l.mode == own && !l.longQueue() && !l.loss.overflowing {
 			l.whole = l.capacity
 		}
 	}

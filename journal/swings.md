@@ -22,7 +22,20 @@ A link that keeps going dark is planned at a twentieth, if others can take its w
 
 ## Results
 
-REAL
+Mean sync on real processes, every step verified: b8ebfd41 with these changes, [the level](shapers.md#links-that-waver) and the pulses' correction switched off, and as it is, alternately.
+Four scenarios ran side by side on 32 cores, whose host took some of them. The shape is `swings`'s, at scale 100, and `crowded` is at 50. Gaps were 2 to 5 s.
+
+| | Limit | Off | On |
+| --- | --- | --- | --- |
+| `swings` | 5.4 | 10.15, 10.85, 10.49 | 8.77, 8.37, 8.45 |
+| `blinking-link-of-six` | 2.3 | 2.45, 2.61, 2.42 | 2.29, 2.24, 2.68 |
+| `larkspur` | | 2.50, 2.71, 2.49 | 2.57, 2.48, 2.52 |
+| `policed` | | 2.67, 2.95, 2.65 | 2.68, 2.63, 2.67 |
+| `crowded` | | 5.65, 5.34, 5.22 | 4.57, 3.99, 4.28 |
+
+Eight of `crowded`'s tenants were read: they kept 0.51 to 0.89 of their links, and now 0.54 to 0.85. The simulator shows no gain there, and we do not know which change gives it.
+With eight scenarios side by side, which filled the cores, `swings` took 9.0 to 9.3 s against 10.5 to 10.6, and `crowded` 5.9 to 7.6 against 5.7 to 7.8.
+`gusty` then took 4.41 to 4.45 against 4.45 to 4.71, `head-of-line` 6.5 to 7.0 against 7.0 to 7.8, and `herd` 11.3 to 11.7 against 11.4 to 12.0, with a churn of 0.05 to 0.07 a second either way.
 
 ## What each part gains
 
@@ -73,4 +86,5 @@ In virtual time such a link was called shared in 2 runs of 8, and is now in none
 - The last fifth of a step takes 2 s. A slice's way is four to six hops, a chunk crosses a low link in 0.3 to 1 s at this scale, and one in nine meets a fall and takes 1.2 s.
 - Sums that choose their parents late were not built. A detour costs little more, and detours did not help.
 - The forecast is learnt from all links together. A few that swing among many steady ones get little more window.
+- `full-relays-wide` gains nothing: 3.16 s in the simulator, against 3.18. `blinking-link` has no other link to turn to, and was not timed again.
 - A wrong fall from machines that stall is undone only if the arrivals then exceed 2.5 times it.

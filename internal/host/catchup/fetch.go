@@ -29,7 +29,7 @@ type fetch struct {
 	groups  []uint32
 	state   batch   // nil until the members have kept one, which is that after
 	commits uint64  // so many
-	orphan  bool    // the job was, so the state may be this host's own reserve
+	scarce  bool    // no member had it whole, so it may be this host's own reserve
 	sample  batch   // the results of the next, only to learn their size
 	offered bool    // it has all come, and the site's other hosts have been told
 	loaded  bool    // they have theirs too
@@ -126,15 +126,15 @@ func (c *fetch) get(now time.Time, kind uint8, commits uint64, urgent bool) (b b
 	return b
 }
 
-// peers returns a group's hosts at the other members. A member that is being mended also asks those that hold it in reserve.
+// peers returns a group's hosts at the other members. If none of those is whole, it adds any others that have the state.
 func (c *fetch) peers(group uint32) (peers []mesh.Host) {
-	sites := c.replica.ledger.Reserves()
+	sites := c.replica.ledger.Sources()
 	for _, seat := range c.replica.ledger.Seats() {
 		sites = append(sites, seat.Hosts)
 	}
 	for _, hosts := range sites {
 		h := mesh.HostOf(hosts, group)
-		if h.Site != c.replica.transport.Self().Site && c.replica.job.Knows(h) {
+		if h.Site != c.replica.transport.Self().Site && c.replica.job.Knows(h) && !slices.Contains(peers, h) {
 			peers = append(peers, h)
 		}
 	}
@@ -226,17 +226,19 @@ func (c *fetch) fetchState(now time.Time) {
 	r := c.replica
 	r.ledger.Learn(now, r.leastState)
 	kept, ok := r.ledger.Kept()
-	if c.state != nil && !c.offered && (!ok || kept != c.commits || (r.ledger.Orphaned() && !c.orphan)) {
+	if c.state != nil && !c.offered && (!ok || kept != c.commits || (r.scarce() && !c.scarce)) {
 		// The members have dropped it. Were one of them dead, the download would never hear so from all.
 		c.cancel()
 		c.state, c.sample = nil, nil
 	}
 	if c.state == nil {
-		unserved := func(group uint32) bool { return len(c.peers(group)) == 0 } // it would fail at once, over and over
+		unserved := func(group uint32) bool { // it would fail at once, over and over
+			return len(c.peers(group)) == 0 && r.reserved(r.nameAfter(kept, blobState, group)) == nil
+		}
 		if !ok || kept < r.leastState || slices.ContainsFunc(c.groups, unserved) {
 			return
 		}
-		c.orphan = r.ledger.Orphaned()
+		c.scarce = r.scarce()
 		c.state, c.commits, c.asked = c.get(now, blobState, kept, r.overruns > 0), kept, kept // a state that gave way has come too late
 	}
 	switch done, failed := c.state.result(); {
@@ -245,6 +247,7 @@ func (c *fetch) fetchState(now time.Time) {
 	case done && !c.offered:
 		c.offered = true
 		c.sample.cancel()
+		r.keepFetched(c)
 		r.ledger.Hold(now, c.commits)
 	case !done && r.overruns == 0:
 		c.keepPace(now)

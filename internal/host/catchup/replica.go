@@ -54,8 +54,7 @@ type Ledger interface {
 	InReserve() bool
 	KeepReserve()
 	DropReserve()
-	Reserves() [][]mesh.Host
-	Orphaned() bool
+	Sources() [][]mesh.Host
 
 	Learn(now time.Time, commits uint64)
 	Fetched(now time.Time)

@@ -28,7 +28,6 @@ type ending struct {
 	holds      map[relay]hold
 	onlyFence  bool // it leaves the end to others
 	done       bool
-	fenced     bool // and not because others had ended it
 
 	testimony []testimony
 }
@@ -117,7 +116,7 @@ func (e *ending) advance(now time.Time, founders mesh.SiteSet) Wait {
 		}
 		return wait
 	}
-	e.done, e.fenced = true, !r.Standing.Finished()
+	e.done = true
 	return e.confirm(now)
 }
 

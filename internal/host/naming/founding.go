@@ -69,6 +69,8 @@ type attempt struct {
 	store    asker
 	vigil    vigil
 	replaced bool
+
+	inheritance inheritance
 }
 
 // NewFounding is for a job that lists these hosts first at its sites. vacant reports whether a host that had a seat in
@@ -91,8 +93,8 @@ func (f *Founding) Word() Word { return f.word }
 // Quit reports whether this delegate has agreed that a run be ended. It must never enter one of those.
 func (f *Founding) Quit(run panel.RunID) bool { return f.quit[run] }
 
-// Replaced reports whether other founders have ended this run before it began, or the one that it was to follow.
-func (f *Founding) Replaced() bool { return f.replaced || f.legacy.forfeit }
+// Replaced reports whether other founders have ended this run before it began.
+func (f *Founding) Replaced() bool { return f.replaced }
 
 // Wait returns what the last Advance waited for, unless that was only another founder.
 func (f *Founding) Wait() Wait { return f.wait }
@@ -133,7 +135,7 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 		return run, first, false
 	}
 	if found := f.echo(words); f.cfg.heir {
-		if !f.endAsHeir(now, found, draft.Sites(), words) {
+		if !f.stopAsHeir(now) {
 			return run, first, false
 		}
 	} else if len(found) > 0 && (!all(echoed) || !f.end(now, found, draft.Sites(), words)) {
@@ -141,10 +143,13 @@ func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run p
 	}
 	first = firstView(draft, words)
 	first.Revision, _ = f.cfg.Cluster.Revisions()
+	if f.cfg.heir && f.endAsHeir(now, first) {
+		return f.word.Run, first, true
+	}
 	if f.cfg.Elastic {
 		f.storeFirst(now, first)
 	}
-	return f.word.Run, first, !f.cfg.Elastic || all(stored)
+	return f.word.Run, first, !f.cfg.Elastic || (all(stored) && !f.cfg.heir)
 }
 
 // Search is Advance for a delegate that may only join a run. It reports whether so many relays have answered that
@@ -171,9 +176,6 @@ func (f *Founding) begin(draft panel.View, words []Word, own int) {
 		words[own].Attempt++
 	}
 	if run != f.word.Run {
-		if held := f.legacy.holder; held != (panel.RunID{}) {
-			f.legacy.forerunner, f.quit[held] = held, true
-		}
 		f.word = Word{Attempt: words[own].Attempt, Run: run}
 		f.attempt = attempt{granted: grants{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
 		f.vigil = vigil{asker: asker{cfg: &f.cfg, id: f.newAsker()}, checks: map[checkedAt]uint32{}}
@@ -236,7 +238,7 @@ func (f *Founding) claimName(now time.Time, draft panel.View) bool {
 		return false
 	}
 	f.word.Stage, f.word.Found = claimed, found[:min(len(found), mostFound)]
-	f.word.Voters = elect(own, nil)
+	f.word.Voters, f.inheritance = elect(own, nil), inheritance{found: found, keepers: attendance{}}
 	return true
 }
 
@@ -256,23 +258,31 @@ func (f *Founding) end(now time.Time, found []panel.RunID, founders mesh.SiteSet
 	if slices.ContainsFunc(words, func(w Word) bool { return w.Stage == stored }) {
 		return true
 	}
-	for _, run := range found {
-		if f.endings[run] == nil {
-			known := f.search.found[run]
-			known.Run = run
-			f.endings[run] = newEnding(&f.cfg, f.newAsker(), known)
-		}
-		if wait := f.endings[run].advance(now, founders); wait.Exists() {
-			f.wait, f.due = f.wait.or(wait), earlier(f.due, f.endings[run].due)
-		} else {
-			delete(f.search.found, run)
-		}
-	}
+	f.stop(now, found, founders, false)
 	more := slices.ContainsFunc(words, func(w Word) bool { return len(w.Found) == mostFound })
 	if !f.wait.Exists() && len(f.word.Found) == mostFound {
 		f.word, f.due = Word{Attempt: f.word.Attempt + 1}, now.Add(leastGap)
 	}
 	return !f.wait.Exists() && !more
+}
+
+// stop reports whether some runs have all ended, or been fenced if that is all that is wanted.
+func (f *Founding) stop(now time.Time, runs []panel.RunID, founders mesh.SiteSet, onlyFence bool) bool {
+	for _, run := range runs {
+		if f.endings[run] == nil {
+			known := f.search.found[run]
+			known.Run = run
+			f.endings[run] = newEnding(&f.cfg, f.newAsker(), known)
+		}
+		e := f.endings[run]
+		e.onlyFence = onlyFence
+		if wait := e.advance(now, founders); wait.Exists() {
+			f.wait, f.due = f.wait.or(wait), earlier(f.due, e.due)
+		} else if e.done {
+			delete(f.search.found, run)
+		}
+	}
+	return !f.wait.Exists()
 }
 
 func (f *Founding) storeFirst(now time.Time, first panel.View) {
@@ -325,8 +335,11 @@ func (f *Founding) Answered(a *panel.Answer) bool {
 // noteStored begins another attempt if a voter has lost its disk since the claim, or all have fallen silent. A run that began so could be lost at once.
 func (f *Founding) noteStored(a *panel.Answer) {
 	i := slices.IndexFunc(f.word.Voters, func(v panel.Voter) bool { return v.Relay == a.Voter.Relay })
+	if f.cfg.heir && a.Standing == panel.Open && a.Run == f.word.Run {
+		f.inheritance.keepers.note(&f.store, a.Voter)
+	}
 	switch {
-	case a.Standing != panel.Open || f.word.Stage == stored || a.Run != f.word.Run:
+	case a.Standing != panel.Open || f.word.Stage == stored || a.Run != f.word.Run || a.Voter.Site != f.cfg.site():
 	case i >= 0 && f.word.Voters[i].Copy != a.Voter.Copy, i < 0 && f.store.elapsed >= 2*patience:
 		f.word = Word{Attempt: f.word.Attempt + 1}
 	case i >= 0:

@@ -10,20 +10,34 @@ import (
 
 // An heir founds a run that goes on from the last commit of another, its forerunner. Of all the heirs of a run, only one may begin.
 //
-// Two heirs need not share a site, as two launches do. So an heir claims, fences and ends at most of the cluster's sites,
-// and begins only once those have the ends. It fences its forerunner last: a rival that has begun by then has left that ended.
+// Two heirs need not share a site, as two launches do. So an heir does each of these at most of the cluster's sites, in turn:
+//
+//  1. It claims the name, and so finds its rivals.
+//  2. It fences those, and then its forerunner. A rival that has begun by then has left that ended, and the heir gives up.
+//  3. It stores its first view, once its caller has found that the forerunner has committed nothing more.
+//  4. It ends the forerunner and the rivals, and only then begins.
+//
+// So a run is ended only once relays can name its heir, and any run that has a stored view will do as a later heir's forerunner.
+// See commit/model/revival.pml.
 
 const toInherit = "the job is revived; start them, or take them out of the cluster file"
 
 // legacy is what an heir's attempts share.
 type legacy struct {
 	forerunner panel.RunID
-	holder     panel.RunID // its last attempt to have stopped that, which the next must stop in turn
-	views      []LastView
 	forfeit    bool // others have ended the forerunner
 
 	contends func(mesh.Site) bool
 	rivals   map[panel.RunID]time.Duration // when each one's claim was first waited for, by the search's time
+}
+
+// inheritance is how far one attempt of an heir has come.
+type inheritance struct {
+	found   []panel.RunID
+	alone   bool // the rivals are fenced
+	views   []LastView
+	cleared bool
+	keepers attendance // those that have stored its first view
 }
 
 // LastView is one in which a run may be, or may have been.
@@ -31,6 +45,8 @@ type LastView struct {
 	panel.View
 	// Idle means that it is only a successor that has been accepted. It may have been chosen, but no site has voted in it.
 	Idle bool
+	// Rival means that it is of another run than the forerunner. Had that begun since, the forerunner would be found ended.
+	Rival bool
 }
 
 // Follow makes this an heir's founding. It must come before the first Advance. attempt is past any that this heir has withdrawn.
@@ -40,15 +56,15 @@ func (f *Founding) Follow(run panel.RunID, attempt uint64, contends func(mesh.Si
 	f.cfg.heir, f.legacy = true, legacy{forerunner: run, contends: contends, rivals: map[panel.RunID]time.Duration{}}
 }
 
-// yield returns the rival that is still given time to begin. To end its claim just as it ends the forerunner would stop both.
-// Two that wait for each other give unequal times. Only the job's life rests on these.
+// yield returns the rival that is still given time to begin. Two that fenced each other would both have to try again.
+// Two that wait for each other give unequal times. Only the job's progress rests on these.
 func (f *Founding) yield() Wait {
 	l, now := &f.legacy, f.search.look.elapsed
-	if !f.cfg.heir || l.views != nil {
+	if !f.cfg.heir {
 		return Wait{}
 	}
 	for _, r := range f.search.runs() {
-		if r.Standing != panel.Claimed || r.Run == l.forerunner || !alone(r.View) || len(r.Gone) > 0 {
+		if r.Standing > panel.Open || r.Run == l.forerunner || !alone(r.View) || len(r.Gone) > 0 {
 			continue
 		}
 		if _, seen := l.rivals[r.Run]; !seen {
@@ -66,13 +82,24 @@ func (f *Founding) yield() Wait {
 }
 
 // LastViews returns those in which the run that it follows may have been, once it has stopped that.
-func (f *Founding) LastViews() []LastView { return f.legacy.views }
+func (f *Founding) LastViews() []LastView { return f.inheritance.views }
+
+// Clear says that nothing has committed in those that the caller does not know of. Advance goes no further until then.
+func (f *Founding) Clear() { f.inheritance.cleared = true }
+
+// Forfeit reports whether others have ended the run that it was to follow.
+func (f *Founding) Forfeit() bool { return f.legacy.forfeit }
+
+// Unfinished returns the runs that Search has found, and that have a view.
+func (f *Founding) Unfinished() []panel.Record {
+	return slices.DeleteFunc(f.search.runs(), func(r panel.Record) bool { return r.View.Number == 0 || r.Standing.Finished() })
+}
 
 // LikelyViews is Running for an heir. Only LastViews can say for sure which are idle.
 func (f *Founding) LikelyViews() (views []LastView) {
 	for _, r := range f.search.runs() {
 		for _, v := range running(r) {
-			views = append(views, LastView{v, v.Number > r.View.Number})
+			views = append(views, LastView{v, v.Number > r.View.Number, r.Run != f.legacy.forerunner})
 		}
 	}
 	return views
@@ -97,35 +124,50 @@ func (f *Founding) Fence(now time.Time) {
 	f.wait = e.advance(now, mesh.SetOf(f.cfg.site()))
 	f.due, l.forfeit = e.due, e.done
 	if !f.wait.Exists() {
-		l.views = e.lastViews()
+		f.inheritance.views = e.lastViews()
 	}
 }
 
-// endAsHeir reports whether the forerunner and all other runs have ended.
-func (f *Founding) endAsHeir(now time.Time, found []panel.RunID, founders mesh.SiteSet, words []Word) bool {
-	l := &f.legacy
-	if f.endings[l.forerunner] == nil && (!slices.Contains(found, l.forerunner) || f.search.found[l.forerunner].Standing.Finished()) {
-		l.forfeit = true
+// stopAsHeir reports whether the rivals and the forerunner are fenced, and the caller has cleared what that has shown.
+func (f *Founding) stopAsHeir(now time.Time) bool {
+	l, i := &f.legacy, &f.inheritance
+	if i.views != nil {
+		return i.cleared
 	}
-	others := slices.DeleteFunc(found, func(run panel.RunID) bool { return run == l.forerunner })
-	if l.forfeit || !f.end(now, others, founders, words) {
+	l.forfeit = l.forfeit || !slices.Contains(i.found, l.forerunner) || f.search.found[l.forerunner].Standing.Finished()
+	if l.forfeit {
 		return false
 	}
-	ended := f.end(now, []panel.RunID{l.forerunner}, founders, words)
-	switch e := f.endings[l.forerunner]; {
-	case e.fenced && l.views == nil:
-		l.holder, l.views = f.word.Run, e.lastViews()
-	case e.fenced:
-		l.holder = f.word.Run
-	case e.done:
-		l.forfeit = true
+	rivals := slices.DeleteFunc(slices.Clone(i.found), func(run panel.RunID) bool { return run == l.forerunner })
+	if i.alone = i.alone || f.stop(now, rivals, mesh.SetOf(f.cfg.site()), true); !i.alone {
+		return false
 	}
-	return ended && !l.forfeit
+	fenced := f.stop(now, []panel.RunID{l.forerunner}, mesh.SetOf(f.cfg.site()), true)
+	if e := f.endings[l.forerunner]; e.done {
+		l.forfeit = true
+	} else if fenced {
+		i.views, f.due = e.lastViews(), now.Add(leastGap)
+	}
+	return false
+}
+
+// endAsHeir reports whether enough relays have its first view, and then the ends of the runs that it has fenced.
+func (f *Founding) endAsHeir(now time.Time, first panel.View) bool {
+	i := &f.inheritance
+	missing := f.cfg.lackOfMostSites(i.keepers.has)
+	if len(missing) == 0 {
+		return f.word.Stage == stored && f.stop(now, i.found, mesh.SetOf(f.cfg.site()), false)
+	}
+	if f.store.round(now, wideGap) {
+		f.store.ask(f.cfg.everySite().With(f.cfg.site()), panel.Store, f.word.Run, panel.Question{View: first})
+	}
+	f.wait, f.due = awaitRelays(toInherit, missing), f.store.due
+	return false
 }
 
 func (e *ending) lastViews() (views []LastView) {
 	for _, v := range e.views() {
-		views = append(views, LastView{v, e.idle(v)})
+		views = append(views, LastView{View: v, Idle: e.idle(v)})
 	}
 	return views
 }

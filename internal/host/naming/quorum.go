@@ -13,7 +13,7 @@ import (
 //
 //	the fact            is written at                         and read at
 //	a run exists        a claim quorum (lackOfClaim)          the same
-//	an heir, its ends   most sites (lackOfMostSites)          the same
+//	an heir: heir.go    most sites (lackOfMostSites)          the same
 //	its latest panel    a voter of each site, or three        whole sites, or all witnesses
 //	                    witnesses (lackOfSpread)              but one (lackOfLatest)
 //	a view's successor  a quorum of that (package succession) half of it (lackOfPanel)

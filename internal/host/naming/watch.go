@@ -12,7 +12,7 @@ import (
 const watchGap = 2 * time.Second
 
 // Watch finds whether a run's silent delegates are still to be waited for. As for founders, only a relay's word ends that wait.
-// It only reads, so no decision rests on it but when to give up.
+// It only reads. When to give up rests on it, and when to try a revival, but never whether that may go on.
 type Watch struct {
 	asker
 	run    panel.RunID
@@ -42,17 +42,14 @@ func (w *Watch) Answered(a *panel.Answer) {
 	known.Standing = max(known.Standing, a.Standing)
 	if r, ok := a.Record(); ok {
 		known.Gone = mesh.Merge(known.Gone, r.Gone, len(known.Gone)+len(r.Gone))
-		if len(known.View.Seats) == 0 || r.View.Number > known.View.Number {
-			known.View = r.View
-		}
 	}
 }
 
-// Awaits reports whether a delegate of the run may still be in it. The view is the latest that the caller knows of, if any.
+// SawEnd reports whether a relay has seen a delegate of the run end.
+func (w *Watch) SawEnd(p panel.Process) bool { return slices.Contains(w.record.Gone, p) }
+
+// Awaits reports whether a delegate of the run may still be in it. The view is the latest that the caller knows of.
 func (w *Watch) Awaits(h mesh.Host, v panel.View) bool {
-	if len(v.Seats) == 0 {
-		v = w.record.View
-	}
-	ended := func(s panel.Seat) bool { return s.Delegate.Host == h && slices.Contains(w.record.Gone, s.Delegate) }
-	return !w.record.Standing.Finished() && !slices.ContainsFunc(v.Seats, ended) && !(len(v.Seats) > 0 && HostRemoved(w.cfg.Cluster, v, h))
+	ended := func(s panel.Seat) bool { return s.Delegate.Host == h && w.SawEnd(s.Delegate) }
+	return !w.record.Standing.Finished() && !slices.ContainsFunc(v.Seats, ended) && !HostRemoved(w.cfg.Cluster, v, h)
 }

@@ -32,6 +32,7 @@ type Download struct {
 
 	// Of a Store's blob, whose pieces are asked for in order.
 	parts    [][]byte // as many as have been asked for; empty if there is a Dst
+	pieces   []Piece  // likewise
 	askAgain []int    // ascending
 
 	done bool
@@ -89,6 +90,11 @@ func (d *Download) Take() []byte {
 	}
 	d.parts = nil
 	return data
+}
+
+// Blob returns the same as one that can be served. It shares the bytes that have come, and must be called before Take.
+func (d *Download) Blob() *Blob {
+	return &Blob{parts: slices.Clone(d.parts), pieces: d.pieces, digest: d.got}
 }
 
 // Cancel ends the download, unless it has ended.
@@ -164,7 +170,7 @@ func (d *Download) copyOwn(now time.Time) {
 			d.end(ErrUnavailable)
 			return
 		}
-		d.parts = append(d.parts, bytes.Clone(piece.B))
+		d.parts, d.pieces = append(d.parts, bytes.Clone(piece.B)), append(d.pieces, d.Own.pieces[i])
 		d.got.Add(d.Own.pieces[i])
 		piece.Release()
 	}
@@ -239,7 +245,7 @@ func (d *Download) askMore(now time.Time, h *holder) bool {
 	}
 	if len(d.askAgain) == 0 {
 		for range min(askPieces, d.want.pieces-len(d.parts)) {
-			d.askAgain, d.parts = append(d.askAgain, len(d.parts)), append(d.parts, nil)
+			d.askAgain, d.parts, d.pieces = append(d.askAgain, len(d.parts)), append(d.parts, nil), append(d.pieces, Piece{})
 		}
 	}
 	first, count := d.askAgain[0], 0
@@ -316,7 +322,8 @@ func (d *Download) store(from *source, m message) {
 		d.parts[m.first] = bytes.Clone(m.body)
 	}
 	from.sent++
-	d.got.add(len(m.body), codec.Hash(m.first, m.body))
+	d.pieces[m.first] = Piece{m.offset, len(m.body), codec.Hash(m.first, m.body)}
+	d.got.Add(d.pieces[m.first])
 	switch {
 	case d.got == d.want:
 		d.end(nil)

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Silence does not show that a job is lost. A member's delegate may go on with it, and so may an heir that has ended the old run.
-// Those are waited for until they speak, are replaced or removed, or a relay has seen them or their run end.
+// Silence does not show that a job is lost. A member's delegate may go on with it, so it is waited for
+// until it speaks, is replaced or removed, or a relay has seen it or its run end.
 
 const mayGoOn = "may go on with the job; if it is gone, start it or a spare, or take it out of the cluster file"
 
@@ -59,23 +61,62 @@ func (d *delegate) catchesUp(c *contact) bool {
 	return lately(c.wantedAt) || (n != nil && n.standing.late && lately(c.lastAt))
 }
 
-// watchHeir finds whether a silent heir is to be waited for. Once the old run has ended, no other site can take over.
-func (d *delegate) watchHeir() {
-	e, p := d.host, d.host.post
-	d.silentHeir = nil
-	if e.standing.seat != 0 || !e.views.Keeper.Ended() {
+// watchMembers is for a delegate with no seat. If no member is heard, and relays have seen them all end, it takes them for gone.
+func (d *delegate) watchMembers(a *assembly) {
+	p := d.host.post
+	left := slices.DeleteFunc(slices.Clone(a.members), func(m attendee) bool { return a.gone.Has(m.seat.Site()) })
+	if len(left) == 0 || slices.ContainsFunc(left, func(m attendee) bool {
+		c := p.remote(m.seat.Hosts[0])
+		return c == nil || !p.outwaited(c, time.Time{})
+	}) {
 		return
 	}
-	i := slices.IndexFunc(p.remotes, func(c *contact) bool {
-		return d.saysOrphaned(c.last) && c.last.revives() && p.now.Sub(c.lastAt) >= keepTime && p.speaker(c.host.Site) == nil
-	})
-	if i < 0 {
+	d.watch.Ask(a.now, d.host.views.Run, a.All&^a.gone)
+	if slices.ContainsFunc(left, func(m attendee) bool {
+		return !d.watch.SawEnd(panel.Process{Host: m.seat.Hosts[0], ID: m.seat.process})
+	}) {
 		return
 	}
-	c := p.remotes[i]
-	d.watch.Ask(p.now, c.last.word.Run, mesh.SetOf(c.host.Site))
-	if d.watch.Awaits(c.host, panel.View{}) {
-		d.silentHeir, d.absentee = c, commit.HostFault(c.host, commit.Silent, mayGoOn)
+	for _, m := range left {
+		p.remote(m.seat.Hosts[0]).ended = m.seat.id
+	}
+	a.gone = a.All
+}
+
+// followHeir is for a delegate with no seat, whose run another has ended. Relays then have the first view of any heir, which may
+// have died before it told anyone. It reports whether it has taken that up.
+func (d *delegate) followHeir() bool {
+	e, r := d.host, &d.revival
+	if e.standing.seat != 0 || r.founding != nil || !(r.failed || e.views.Keeper.Ended()) {
+		return false
+	}
+	if r.search == nil {
+		r.search, r.soughtAt = naming.NewFounding(e.cfg.Naming(commit.AsWatcher), e.record.delegates, func(mesh.Host) bool { return true }), e.post.now
+	}
+	r.search.Search(e.post.now)
+	var heir panel.Record
+	latest := e.record.round
+	for _, run := range r.search.Unfinished() {
+		its, err := wire.DecodeStored[record](run.View.State)
+		likely := run.Standing == panel.Open || e.post.now.Sub(r.soughtAt) >= steadyTime // whoever has fenced it may be found too
+		follows := err == nil && run.Run != e.views.Run && its.job == e.record.job && commit.Jumps(e.record.round, its.round)
+		if follows && likely && (its.round > latest || (its.round == latest && run.Standing == panel.Open)) {
+			heir, latest = run, its.round
+		}
+	}
+	if latest == e.record.round {
+		return false
+	}
+	heir.View.Panels = heir.View.Panels[:min(len(heir.View.Panels), 1)] // a move may have been stored, and never announced
+	its, _ := wire.DecodeStored[record](heir.View.State)
+	d.disclaim(&its)
+	return e.learn(heir.Run, e.views.Secret, heir.View)
+}
+
+// disclaim is for a record of another run. If that seats this delegate, it is of a founding that it has given up, and must never begin.
+func (d *delegate) disclaim(r *record) {
+	if seat, _ := r.seatOf(d.host.cfg.Self.Site); seat.delegate == d.host.post.incarnation {
+		d.host.post.renew()
 	}
 }
 

@@ -87,20 +87,20 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	if wait := d.host.views.ChangeWait(&d.host.cfg.Config); wait.Exists() && g.fault.Cause == commit.Silent {
 		g.fault.Detail = commit.Clip(g.fault.Detail + ", and " + wait.Detail)
 	}
-	g.leave = d.losses(a, len(g.enter))
-	g.leave &^= d.spared(a, g.leave)
-	if len(g.enter) == 0 && d.needsRevival(a) {
+	lost := d.losses(a, len(g.enter))
+	g.leave = lost &^ d.donors(a, lost)
+	if len(g.enter) == 0 && d.mustAbdicate(a) {
 		g.leave, g.fault = 0, g.fault.Or(commit.Fault{Site: a.Self, Cause: commit.TooFew, Detail: "no member can take part"})
 	}
-	if g.leave != a.All || len(g.enter) > 0 {
+	if lost != a.All || len(g.enter) > 0 {
 		d.endingAt = time.Time{}
-	} else if d.awaitsOutsider() {
+	} else if d.awaitsOutsider() && g.leave == a.All {
 		g.leave = 0
 	}
 	doomed := d.site.unheard & a.where(func(m attendee) bool {
 		return a.enough(a.Audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})
-	g.imminent = doomed&^d.spared(a, doomed) != 0 && (a.All&^doomed).Len() >= a.minSites
+	g.imminent = doomed&^d.donors(a, doomed) != 0 && (a.All&^doomed).Len() >= a.minSites
 	g.paused = applicants.awaited != 0 && !g.fault.Exists() && (d.host.views.Sealed || !d.reseatingFor(pausePatience))
 	g.unanimous = a.unanimous() && !g.paused
 	g.near = applicants.near

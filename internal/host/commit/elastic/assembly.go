@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/custody"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -16,7 +17,8 @@ type assembly struct {
 	now      time.Time
 	record   *record
 	minSites int
-	members  []attendee // as record.seats
+	members  []attendee    // as record.seats
+	table    custody.Table // once delegate.table has been called
 }
 
 // attendee is one member. Its news is empty unless it has spoken in this round.

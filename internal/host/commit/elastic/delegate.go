@@ -39,14 +39,14 @@ type delegate struct {
 	awaited                   commit.Fault // why a founder waits, if it does
 	lastAwaited               commit.Fault // or last did, before another gave up
 
-	wounds   wounds                  // what it tells its hosts
-	reserves map[mesh.Host]time.Time // see noteReserve
+	wounds   wounds                   // what it tells its hosts
+	strays   map[mesh.Host]hostReport // see noteStray
+	answered presence                 // by relays
 	revival  revival
 
 	// See absentees.go.
-	watch      *naming.Watch
-	absentee   commit.Fault
-	silentHeir *contact
+	watch    *naming.Watch
+	absentee commit.Fault
 
 	// While the site is catching up.
 	offered   bool   // it has asked for a seat
@@ -81,7 +81,12 @@ func (d *delegate) work() bool {
 		return true
 	}
 	d.absentee = commit.Fault{}
-	d.watchHeir()
+	if f := d.revival.founding; f != nil && (d.revival.failed || (f.LastViews() == nil && v.Keeper.Ended())) {
+		d.withdraw()
+	}
+	if d.followHeir() {
+		return true
+	}
 	if (v.Fenced && !d.outlastsFence()) || e.failure != commit.Healthy {
 		e.orphaned, d.site.orphaned, d.revival.possible = false, false, false
 		return false
@@ -98,11 +103,18 @@ func (d *delegate) work() bool {
 		d.considerTrial(a)
 	}
 	d.sumUpWounds(a)
+	hopeful, revived := false, false
 	if !seated {
-		if hopeful, revived := d.tendOrphan(a); hopeful || v.Fenced {
-			d.hopelessAt = time.Time{}
-			return revived
-		}
+		d.watchMembers(a)
+		hopeful, revived = d.tendOrphan(a)
+	}
+	if revived {
+		return true
+	}
+	d.seekState(a)
+	if !seated && (hopeful || v.Fenced) {
+		d.hopelessAt = time.Time{}
+		return false
 	}
 	if seated && (d.abdicates(a) || d.stepsAside() || d.decide(a) || v.Stamp != d.site.Stamp || v.Sealed != d.site.Sealed) {
 		return true
@@ -175,6 +187,7 @@ func (d *delegate) sumUpSite() {
 		d.teams++
 	}
 	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.Watched, spoilt})
+	d.site.report = d.sumUpReports()
 }
 
 // sumUpOutsider finds how far the site has caught up. It makes an
@@ -382,7 +395,7 @@ func (d *delegate) hopeless(a *assembly) bool {
 		if speaker := p.speaker(c.host.Site); speaker != nil {
 			return unasked(&speaker.latest.news)
 		}
-		return p.presence.lasted(c.heard) < keepTime
+		return p.presence.lasted(c.heard) < keepTime && (c.last == nil || !c.last.leaving)
 	}) && !d.awaitsMember(a)
 }
 
@@ -396,7 +409,7 @@ func (d *delegate) gossip() (busy bool) {
 	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.Sealing || d.site.stepState.Pending() || d.site.acceptor.Promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {
-		e.post.seek(e.cfg.Cluster.Hosts(), e.news())
+		e.post.seek(e.cfg.Cluster.Hosts(), e.ownWord())
 	} else if e.own.Opened && !e.post.claim.established {
 		e.post.askAround(e.news(), true)
 	}
@@ -405,7 +418,7 @@ func (d *delegate) gossip() (busy bool) {
 		n := e.news()
 		n.team, n.replayed, n.stepState.Watched = e.site.team, e.site.replayed, e.site.watched
 		n.wounds, n.spoilt, n.trial = d.wounds, e.site.spoilt, e.trial.called
-		n.orphaned, n.abdicated = e.orphaned, d.revival.abdicated
+		n.orphaned, n.abdicated, n.sources = e.orphaned, d.revival.abdicated, e.sources
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

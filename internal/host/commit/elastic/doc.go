@@ -10,7 +10,7 @@
 //	the open step         delegate (delegate.go, assembly.go, agenda.go, grace.go, trial.go)
 //	who comes next        agenda.go, chase.go
 //	the next view         regroup.go
-//	who has the state     reserve.go, mending.go, absentees.go
+//	who has the state     reports.go, mending.go, absentees.go
 //	beginning, and again  founding.go, roll.go, revival.go
 //	hosts that lag        will.go, untold.go, reasons.go
 package elastic

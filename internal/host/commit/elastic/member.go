@@ -70,6 +70,7 @@ type Member struct {
 	groups     uint64    // one more than the highest that any host is known to have
 	clash      commit.Clash
 	outlived   mesh.SiteSet // see wounds
+	sources    []hostList   // see Sources
 
 	missed commit.Chronicle // the steps that were decided while it was late
 
@@ -135,7 +136,7 @@ func New(cfg Config, now time.Time) *Member {
 	e := &Member{cfg: cfg, deadline: now}
 	e.Calls, e.post = commit.Calls{Act: e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, roll: rollCall{host: e}, reserves: map[mesh.Host]time.Time{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
+		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
 		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.roll.vacant)
 	}
 	return e
@@ -179,10 +180,12 @@ func (e *Member) founding() *naming.Founding {
 // Answered takes in a relay's answer.
 func (e *Member) Answered(now time.Time, a panel.Answer) {
 	if e.delegate != nil {
+		e.delegate.answered.note(now)
 		e.delegate.watch.Answered(&a)
 	}
 	founding := e.founding() != nil && e.founding().Answered(&a)
-	if e.views.Answered(now, &a) || founding {
+	sought := e.delegate != nil && e.delegate.revival.search != nil && e.delegate.revival.search.Answered(&a)
+	if e.views.Answered(now, &a) || founding || sought {
 		e.Tick(now)
 	}
 }
@@ -396,6 +399,9 @@ func (e *Member) Suspect(now time.Time) commit.Fault {
 // PeerRestarted says that h is now another process.
 func (e *Member) PeerRestarted(now time.Time, h mesh.Host) {
 	e.post.forget(h)
+	if e.delegate != nil {
+		delete(e.delegate.strays, h)
+	}
 	e.Tick(now)
 }
 
@@ -410,7 +416,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		return nil
 	}
 	n, err := decodeNotice(b)
-	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
+	if err == nil && ((n.offer.id != 0 && n.offer.Hosts[0] != from) || (len(n.report.hosts) > 0 && n.report.hosts[0] != from)) {
 		err = commit.ErrMalformed
 	}
 	if err != nil {
@@ -473,7 +479,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	p.noteEnded(from, n)
 	if e.delegate != nil {
-		e.delegate.noteReserve(from, n)
+		e.delegate.noteStray(from, n)
 	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
@@ -539,6 +545,7 @@ func (e *Member) hear(n *notice, fromDelegate bool) {
 	if !fromDelegate {
 		return
 	}
+	e.sources = n.sources
 	e.hearWounds(n)
 	if n.record.round == e.record.round {
 		e.try(n.trial)
@@ -648,7 +655,7 @@ func (e *Member) exclude(was commit.Ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Member) news() news {
-	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, inReserve: e.ownReserve()}
+	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, serves: e.serves()}
 }
 
 // ownWord is news for a host that is no contact. Since a plain host's delegate may be away, it adds whether it has a seat and

@@ -1,10 +1,10 @@
 package elastic
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/custody"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -15,16 +15,12 @@ import (
 // Meanwhile the hosts that have lost the state catch up as a team, as those of a site without a seat do. The site is then
 // given a new seat, to which its other hosts move with the state that they have. No rule of voting changes.
 
-// maxDealt is how many groups are looked at, where sites have such different numbers of hosts that the pattern is longer.
-const maxDealt = 4096
-
 // wounds is what a host says of the members' troubles.
 type wounds struct {
 	// outlived has the members that are in trouble. A delegate tells its hosts, who say it back;
 	// it then tells the other sites, which so learn that this one was whole after those troubles began.
 	outlived mesh.SiteSet
-	lacking  hostList // between delegates: the hosts of the site's seat that are known to have lost the state
-	mending  bool     // no member is whole, so a host without the state is to catch up without waiting to be left out
+	mending  bool // no member is whole, so a host without the state is to catch up without waiting to be left out
 }
 
 // troubled returns the members of several hosts that cannot be heard, or are not fit.
@@ -44,108 +40,52 @@ func keepsSeat(c *contact, seat uint64) bool {
 
 // sumUpWounds finds what to tell the other sites, and this one's hosts.
 func (d *delegate) sumUpWounds(a *assembly) {
-	e, w := d.host, &d.site.wounds
 	d.wounds = wounds{}
-	seat, seated := e.record.seatOf(a.Self)
-	member := e.standing.seat != 0
-	if !member {
-		d.site.inReserve = d.inReserve()
-	}
-	if !seated {
+	if d.host.standing.seat == 0 {
 		return
 	}
-	if !member || e.standing.health == resigned {
-		w.lacking = hostList{seat.Hosts[0]}
-	}
-	w.outlived = a.troubled()
-	for place, c := range d.hosts() {
-		// A delegate that has restarted may yet hear from a host that has not.
-		awaited := !member && c.latest == nil && e.post.now.Sub(c.heard) < keepTime
-		if place+1 < len(seat.Hosts) && !keepsSeat(c, seat.id) && !awaited && (!member || d.site.standing.health != fit) {
-			w.lacking = append(w.lacking, seat.Hosts[place+1])
-		}
+	d.wounds = wounds{outlived: a.troubled(), mending: a.where(a.isFit) == 0 && d.remedy(a) == mendMember}
+	d.site.wounds = d.wounds
+	for _, c := range d.hosts() {
 		if c.latest == nil {
-			w.outlived = 0
+			d.site.wounds.outlived = 0
 		} else {
-			w.outlived &= c.latest.wounds.outlived
+			d.site.wounds.outlived &= c.latest.wounds.outlived
 		}
-	}
-	if member {
-		d.wounds = wounds{outlived: a.troubled(), mending: a.where(a.isFit) == 0 && d.mendable(a)}
-		w.mending = d.wounds.mending
-	} else {
-		w.outlived = 0
 	}
 }
 
-// mayHold reports whether a member's host in some place may still have the state.
-func (d *delegate) mayHold(a *assembly, m attendee, place int) bool {
-	p, lacking := d.host.post, m.wounds.lacking
-	if site := m.seat.Site(); site == a.Self {
-		lacking = d.site.wounds.lacking
-	} else if a.gone.Has(site) {
-		if c := p.speaker(site); c != nil && c.latest.record.job == a.record.job {
-			lacking = c.latest.wounds.lacking
-		} else if c := p.remote(m.seat.Hosts[0]); c == nil || a.now.Sub(commit.Later(c.heard, d.reserves[m.seat.Hosts[place]])) >= keepTime {
-			return false
-		}
+// remedy is what can be done for a job that has no whole member.
+type remedy uint8
+
+const (
+	endJob     remedy = iota
+	mendMember        // whose first host has its seat and its part
+	reviveJob         // see revival.go
+)
+
+func (d *delegate) remedy(a *assembly) remedy {
+	headed := func(m attendee) bool { return d.table(a).Row(m.seat.Site()).Words[0] != custody.Lacks }
+	switch survives := d.verdict(a).Survives(); {
+	case survives && (a.Audible&^a.gone)&a.where(headed) != 0:
+		return mendMember
+	case a.record.steps.Finished():
+		return endJob
+	case survives, d.host.post.leaving && slices.ContainsFunc(d.host.post.remotes, d.catchesUp): // it cannot wait to hear how far they have come
+		return reviveJob
 	}
-	return !slices.Contains(lacking, m.seat.Hosts[place]) && (place != 0 || !a.gone.Has(m.seat.Site()))
+	return endJob
 }
 
-// mendable reports whether some member that can be heard still has its first host, and every group may have a host that holds its state.
-func (d *delegate) mendable(a *assembly) bool {
-	if (a.Audible&^a.gone)&a.where(func(m attendee) bool { return d.mayHold(a, m, 0) }) == 0 {
-		return false
-	}
-	reserves := a.record.reserveSites()
-	for _, m := range a.members {
-		if a.gone.Has(m.seat.Site()) { // its delegate may have died before it told its hosts of the seat
-			reserves = append(reserves, m.seat.Hosts)
-		}
-	}
-	return d.host.cfg.everyGroup(d.host.groups, a.record.holders(), func(group int) bool {
-		return a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0 ||
-			slices.ContainsFunc(reserves, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
-	})
-}
-
-// NoteGroup says that the job has a group.
-func (e *Member) NoteGroup(group uint32) { e.groups = max(e.groups, uint64(group)+1) }
-
-// everyGroup reports whether something is true of all. They are dealt to each site's hosts in turn, until all come round together.
-// seen is Member.groups. Unless their number was given, each host is taken to have one. Any that nobody has heard of counts once a host asks for its state.
-func (c *Config) everyGroup(seen uint64, sites [][]mesh.Host, match func(group int) bool) bool {
-	groups := int(min(seen, maxDealt))
-	for _, hosts := range sites {
-		groups = max(groups, len(hosts))
-	}
-	for group := range min(groups, cmp.Or(c.Groups, groups)) {
-		if group > 0 && !slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return group%len(hosts) != 0 }) {
-			break
-		}
-		if !match(group) {
-			return false
-		}
-	}
-	return true
-}
-
-// spared returns the sites that are to keep their seats for now, of those that are lost.
-func (d *delegate) spared(a *assembly, lost mesh.SiteSet) mesh.SiteSet {
-	if lost == 0 {
+// donors returns the sites that are to keep their seats for now, of those that are lost.
+func (d *delegate) donors(a *assembly, lost mesh.SiteSet) mesh.SiteSet {
+	several := lost & a.where(func(m attendee) bool { return len(m.seat.Hosts) > 1 })
+	if several == 0 {
 		return 0
 	}
-	donors := lost & a.where(func(m attendee) bool {
-		for place := range m.seat.Hosts {
-			if len(m.seat.Hosts) > 1 && d.mayHold(a, m, place) {
-				return true
-			}
-		}
-		return false
-	})
+	donors := several & a.where(func(m attendee) bool { return d.table(a).Row(m.seat.Site()).HasAny() })
 	whole := a.where(func(m attendee) bool { return a.isFit(m) && donors&^m.wounds.outlived == 0 })
-	if donors == 0 || whole&^lost != 0 || !d.mendable(a) {
+	if whole&^lost != 0 || d.remedy(a) != mendMember {
 		return 0
 	}
 	return donors

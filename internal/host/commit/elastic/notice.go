@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/custody"
 	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
@@ -79,7 +80,10 @@ type news struct {
 	acceptor commit.Acceptor[ruling]
 	hasVoted bool // in this round, even if a host has restarted since
 
-	inReserve hostList // to a delegate: see reserve.go
+	// See reports.go.
+	serves  bool
+	report  siteReport // between delegates
+	sources []hostList `most:"32"` // from a delegate to its hosts
 
 	groups uint64 // as in Member
 
@@ -96,6 +100,7 @@ func decodeNotice(b []byte) (*notice, error) {
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
 	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })
 	inRange = inRange && !slices.ContainsFunc(n.heads, impossibleHost) && n.age <= math.MaxInt64/uint64(time.Millisecond)
+	inRange = inRange && len(n.report.words) == len(n.report.hosts) && !slices.ContainsFunc(n.sources, func(l hostList) bool { return len(l) == 0 })
 	if r.Err() != nil || n.kind != commit.KindNotice || n.incarnation == 0 || !inRange || !n.possible() {
 		return nil, commit.ErrMalformed
 	}
@@ -200,5 +205,36 @@ func (l *hostList) Read(r *wire.Reader) {
 			*l = append(*l, mesh.Host{Site: site, ID: uint16(id)})
 		}
 		left -= run
+	}
+}
+
+// siteReport is a site's row of a custody.Table, after the commits in its notice's record.
+type siteReport struct {
+	hosts hostList
+	words wordList
+}
+
+// wordList travels as runs too.
+type wordList []custody.Word
+
+// Append implements wire.Custom.
+func (l *wordList) Append(b []byte) []byte {
+	b = wire.AppendNumbers(b, uint64(len(*l)))
+	for rest := *l; len(rest) > 0; {
+		run := 1
+		for run < len(rest) && rest[run] == rest[0] {
+			run++
+		}
+		b, rest = wire.AppendNumbers(b, uint64(rest[0]), uint64(run)), rest[run:]
+	}
+	return b
+}
+
+// Read implements wire.Custom.
+func (l *wordList) Read(r *wire.Reader) {
+	for left := r.Number(mesh.MaxHosts); left > 0 && r.Err() == nil; {
+		word, run := custody.Word(r.Number(uint64(custody.Holds))), r.Number(left)
+		r.Require(run != 0)
+		*l, left = append(*l, slices.Repeat(wordList{word}, int(run))...), left-run
 	}
 }

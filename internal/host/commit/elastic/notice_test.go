@@ -8,6 +8,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/commit/committest"
+	"github.com/braid-net/braid/internal/host/custody"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -29,6 +30,7 @@ func sampleNotice() *notice {
 			token: 11, read: 13, claim: claim{seated: 1, established: true, age: 9000, succeeds: 6}},
 		news{record: r, ViewNews: viewNews, whole: whole, standing: standing{seat: 6, health: missingHost, wants: 2, progress: progress{3, 4}, ready: true},
 			team: 1, replayed: progress{2, 3}, outrun: true, stepState: commit.StepState{Opened: true, Watched: true, Voted: true, Digest: commit.Digest{1, 2}},
+			serves: true, report: siteReport{seats[1].Hosts, wordList{custody.Holds, custody.Holds, custody.Lacks, custody.Doubts}}, sources: []hostList{seats[0].Hosts},
 			offer: seats[1], heads: hosts(2, 0), stage: commit.Working, unheard: 5, acceptor: commit.Acceptor[ruling]{Promised: 33, Accepted: 33, Value: ruling{commit.Fault{Site: 0, Cause: commit.Late, Detail: ""}, 1, 4, true}}},
 	}
 }

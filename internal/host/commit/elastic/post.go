@@ -57,8 +57,9 @@ type contact struct {
 	heard  time.Time // or when it became a contact
 	// wantedAt is when it, or a process before it, last asked for a state; zero once it has a seat or is leaving.
 	wantedAt time.Time
-	ended    uint64   // the last seat whose delegate, at this host, is known to have ended
-	replaces []uint16 // as it, or a process before it, last said
+	ended    uint64      // the last seat whose delegate, at this host, is known to have ended
+	replaces []uint16    // as it, or a process before it, last said
+	hosts    []mesh.Host // likewise, of its site
 }
 
 func newPost(cfg Config, r *record, now time.Time) *post {
@@ -123,6 +124,16 @@ func (p *post) speaker(site mesh.Site) (dismissed *contact) {
 	return dismissed
 }
 
+// lastHeard returns the delegate of another site that has spoken last, or nil.
+func (p *post) lastHeard(site mesh.Site) (last *contact) {
+	for _, c := range p.remotes {
+		if c.host.Site == site && (last == nil || c.heard.After(last.heard)) {
+			last = c
+		}
+	}
+	return last
+}
+
 // meet makes sure that a delegate is a contact, unless it is this site's.
 func (p *post) meet(h mesh.Host) {
 	if h.Site != p.cfg.Self.Site && p.remote(h) == nil {
@@ -156,7 +167,7 @@ func (p *post) interval(pending bool) time.Duration {
 func (p *post) forget(h mesh.Host) {
 	for _, c := range append(p.contacts(), p.rivals...) {
 		if c.host == h {
-			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, replaces: c.replaces}
+			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, replaces: c.replaces, hosts: c.hosts}
 		}
 	}
 }
@@ -180,6 +191,9 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 		c.Sent = time.Time{}
 	}
 	c.latest, c.last, c.lastAt, c.replaces = nil, n, p.now, n.replaces
+	if len(n.report.hosts) > 0 {
+		c.hosts = n.report.hosts
+	}
 	if n.standing.seat != 0 || n.leaving {
 		c.wantedAt = time.Time{}
 	} else if n.standing.wants != 0 {
@@ -265,7 +279,7 @@ func (p *post) askAround(n news, opened bool) {
 			p.send(commit.InTurn(s.Hosts[1:], p.sought), address{asks: true}, p.scratch, nil)
 		}
 	}
-	for _, hosts := range n.record.reserveSites() { // they may have to revive the job
+	for _, hosts := range n.record.leftLevel() { // they may have to revive the job
 		if p.place != 0 && hosts[0].Site != p.cfg.Self.Site {
 			p.send(hosts[0], address{}, p.scratch, nil)
 		}

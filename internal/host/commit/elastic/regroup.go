@@ -163,13 +163,17 @@ func (e *Member) learn(run panel.RunID, secret commit.Secret, whole panel.View) 
 
 // follow takes in the record of a notice, and its view.
 func (e *Member) follow(n *notice) {
-	v := &e.views
+	v, revived := &e.views, e.delegate != nil && e.Knows() && n.Run != e.views.Run
 	switch {
+	case revived && e.founding() != nil && e.founding().Word().Run == n.Run: // others have found its first view, but it may not begin yet
 	case n.record.round <= e.record.round || (n.Run == v.Run && n.Stamp.View < v.Stamp.View):
 	case e.Knows() && n.Run != v.Run && (n.record.job != e.record.job || !commit.Jumps(e.record.round, n.record.round)): // it is no revival
 	case n.SameView(&v.ViewNews):
 		e.adopt(n.record)
 	case n.whole != nil:
+		if revived {
+			e.delegate.disclaim(&n.record)
+		}
 		v.Enter(&e.cfg.Config, n.Run, n.Secret, *n.whole)
 		e.adopt(n.record)
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/custody"
 	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// A job is orphaned if every member's delegate has gone, though hosts without seats still have its state (reserve.go).
+// A job is orphaned if every member's delegate has gone, though hosts without seats still have its state (reports.go).
 // Nobody is left who may propose a view. So the members' other hosts put their parts in reserve too, every site catches up from the
 // reserves, and the first that is level founds a new run, whose record follows the old one's. As any founder does, it
 // fences the old run first. That shows it the old run's last views, and it goes on only if none can have committed any more.
@@ -22,21 +23,22 @@ import (
 type revival struct {
 	readyAt   time.Time // since when its site has been level
 	founding  *naming.Founding
-	fencing   bool   // that founding only fences
-	attempt   uint64 // the first that its next founding may use
+	fencing   bool    // that founding only fences
+	attempt   uint64  // the first that its next founding may use
+	first     *record // of that run, once relays may have it
 	failed    bool
 	possible  bool // the state survives, and no relay has ruled a revival out
-	lent      bool // see lendState
 	leaps     bool // an idle view has used the next era's numbers
 	proposed  bool // the panel may have accepted a next view of its making
 	abdicated bool // the open step cannot commit: it gave up its seat without voting, or the run has been fenced
 	urgent    bool // some part is only at hosts in doubt, which are of its site or are strays
 
-	strays hostList // other sites' hosts in doubt, which have turned to it since their own delegates are away
+	search   *naming.Founding // see followHeir
+	soughtAt time.Time
 }
 
 // afterRound returns what is left of that in the next round. A delegate that was replaced may wake, and abort steps
-// by itself. A founding outlives that, since it may have ended the old run, and nobody else could then follow that.
+// by itself. A founding outlives that.
 func (r *revival) afterRound(idle bool) revival {
 	switch {
 	case !idle:
@@ -44,7 +46,7 @@ func (r *revival) afterRound(idle bool) revival {
 	case r.founding == nil:
 		return revival{attempt: r.attempt}
 	}
-	return revival{readyAt: r.readyAt, founding: r.founding, fencing: r.fencing, attempt: r.attempt, failed: r.failed, leaps: r.leaps}
+	return revival{readyAt: r.readyAt, founding: r.founding, fencing: r.fencing, attempt: r.attempt, first: r.first, failed: r.failed, leaps: r.leaps}
 }
 
 // mayCommit reports whether a record has seats enough.
@@ -71,33 +73,6 @@ func (e *Member) readAllNotes(others ...panel.Panel) commit.Testimony {
 	return said
 }
 
-// stateSurvives reports whether some site has caught up, or could from the reserves that there are and that the members' hosts would keep.
-func (d *delegate) stateSurvives() bool {
-	return d.survivesWith(func(int) bool { return false }, d.offerers()...)
-}
-
-// offerers returns the hosts of the other sites that offer to take a seat, and have some of the state.
-func (d *delegate) offerers() (sites [][]mesh.Host) {
-	e := d.host
-	for _, c := range e.post.remotes {
-		// A delegate that is leaving cannot wait for a silent site (awaitsOutsider), and takes its last word.
-		lastWord := e.post.leaving && c.last != nil && d.catchesUp(c) && c.last.record.steps.Commits == e.Commits()
-		if (e.post.hears(c) || lastWord) && c.last.offer.id != 0 && len(c.last.inReserve) > 0 {
-			sites = append(sites, c.last.offer.Hosts)
-		}
-	}
-	return sites
-}
-
-// survivesWith is stateSurvives with only these of them, and if some groups are held besides.
-func (d *delegate) survivesWith(held func(group int) bool, offerers ...[]mesh.Host) bool {
-	e := d.host
-	sites := append(append(e.record.holders(), d.presentSeat().Hosts), offerers...)
-	return e.cfg.everyGroup(e.groups, sites, func(group int) bool {
-		return held(group) || slices.ContainsFunc(sites, func(hosts []mesh.Host) bool { return d.mayKeep(hosts, group) })
-	})
-}
-
 // hearsOfRevival reports whether another site is founding the next run, so that a fence is no reason to stop.
 func (d *delegate) hearsOfRevival() bool {
 	return d.hearsOfOrphanage((*notice).revives)
@@ -109,7 +84,7 @@ func (n *notice) revives() bool { return n.word.Run != panel.RunID{} }
 func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
 	p := d.host.post
 	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
-		return d.saysOrphaned(c.last) && (p.now.Sub(c.lastAt) < keepTime || c == d.silentHeir) && match(c.last)
+		return d.saysOrphaned(c.last) && p.now.Sub(c.lastAt) < keepTime && match(c.last)
 	})
 }
 
@@ -124,8 +99,8 @@ func (d *delegate) saysOrphaned(n *notice) bool {
 func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 	e, found := d.host, commit.Unread
 	told := d.hearsOfOrphanage(func(*notice) bool { return true })
+	survives := a.gone == a.All && d.verdict(a).Survives()
 	d.reviewDoubts(a)
-	survives := a.gone == a.All && d.stateSurvives()
 	if a.gone == a.All && (survives || told) {
 		found = d.lastWord(a)
 	}
@@ -136,38 +111,33 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 		d.site.word = f.Word()
 	}
 	e.orphaned = d.site.orphaned || (told && hopeful)
-	if r := &d.revival; d.site.orphaned && (r.fencing || (r.urgent && r.founding == nil)) {
+	r := &d.revival
+	if r.founding == nil && e.views.Keeper.Ended() {
+		return hopeful, false
+	}
+	if d.site.orphaned && (r.fencing || (r.urgent && r.founding == nil)) {
 		d.endDoubts()
 		return true, false
 	}
-	if !d.site.orphaned || !d.isLevel(&d.site) {
-		d.revival.readyAt = time.Time{}
-		if f := d.revival.founding; d.site.orphaned && f != nil && f.LastViews() == nil { // it has ended nothing, so another site can
+	level := d.isLevel(&d.site)
+	if r.first != nil { // it goes on, though a host is silent
+		level = r.first.seats[0].id == d.presentSeatID()
+	}
+	if !d.site.orphaned || !level {
+		r.readyAt = time.Time{}
+		if d.site.orphaned && r.founding != nil {
 			d.withdraw()
 		}
 		return hopeful, false
 	}
-	d.lendState()
 	return true, d.isHeir() && d.revive(a)
 }
 
 // withdraw drops this delegate's founding. A rival may end its claim, so a later one needs another id.
 func (d *delegate) withdraw() {
 	r := &d.revival
-	r.founding, r.attempt, d.site.word = nil, r.founding.Word().Attempt+1, naming.Word{}
-}
-
-// lendState has this site, which is level, serve the state to an heir that has ended the old run and must catch up again.
-// A host that has fetched its part serves it only from its reserve, and is asked for that when its team ends.
-func (d *delegate) lendState() {
-	e, r := d.host, &d.revival
-	needed := d.hearsOfOrphanage(func(n *notice) bool { return n.revives() && !d.isLevel(&n.news) })
-	unserved := !e.InReserve() || slices.ContainsFunc(d.hosts(), func(c *contact) bool { return c.latest != nil && len(c.latest.inReserve) == 0 })
-	if needed && unserved && !r.lent && r.founding == nil {
-		d.teams++
-		r.lent = true
-	}
-	r.lent = r.lent && needed
+	r.attempt = max(r.attempt, r.founding.Word().Attempt) + 1
+	r.founding, r.first, r.fencing, r.readyAt, d.site.word = nil, nil, false, time.Time{}, naming.Word{}
 }
 
 // reviewDoubts finds whether the job needs the hosts of this site that are in doubt, and whether they may be excluded.
@@ -177,7 +147,12 @@ func (d *delegate) reviewDoubts(a *assembly) {
 		return
 	}
 	r.abdicated = r.abdicated || d.hearsOfOrphanage(func(n *notice) bool { return n.abdicated && n.record.round == d.host.record.round })
-	r.urgent = !r.abdicated && (len(r.strays) > 0 || slices.ContainsFunc(d.hosts(), d.doubts)) && (r.urgent || !d.stateSurvives())
+	doubters := slices.Contains(d.site.report.words, custody.Doubts)
+	for h := range d.strays {
+		w, _ := d.strayWord(h)
+		doubters = doubters || w == custody.Doubts
+	}
+	r.urgent = !r.abdicated && doubters && (r.urgent || d.verdict(a).Doubted)
 	d.site.abdicated = r.abdicated
 }
 
@@ -208,16 +183,24 @@ func (d *delegate) revive(a *assembly) bool {
 	}
 	next := last.abandoned(f).reseated(a.All, []Seat{d.presentSeat()})
 	next.kept = 0
+	if r.first != nil {
+		next = *r.first
+	}
 	if r.founding == nil {
 		d.beginFounding(next.delegates)
 	}
 	founding := r.founding
-	if !d.leftAsKnown(founding.LikelyViews()) || r.leaps != leapt {
+	if founding.LastViews() == nil && (!d.leftAsKnown(founding.LikelyViews()) || r.leaps != leapt) {
 		return false
 	}
 	run, whole, done := founding.Advance(a.now, next.draft(), make([]naming.Word, 1))
 	d.site.word = founding.Word()
-	if !d.hasStoppedRun() || !done || r.leaps != leapt || !e.learn(run, e.views.Secret, whole) {
+	if !d.hasStoppedRun() || r.leaps != leapt {
+		return false
+	}
+	r.first = &next
+	founding.Clear()
+	if !done || !e.learn(run, e.views.Secret, whole) {
 		return false
 	}
 	e.views.Keeper.Inherit(founding)
@@ -256,10 +239,15 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 }
 
 // hasStoppedRun reports whether that founding has fenced the old run, with no commit that this host does not know of.
+// One that a rival has fenced is withdrawn, and may be tried again.
 func (d *delegate) hasStoppedRun() bool {
-	r := &d.revival
-	d.awaited, r.failed = d.host.cfg.FaultOf(r.founding.Wait()), r.founding.Replaced()
-	stopped := !r.failed && r.founding.LastViews() != nil && d.leftAsKnown(r.founding.LastViews())
+	r, f := &d.revival, d.revival.founding
+	d.awaited, r.failed = d.host.cfg.FaultOf(f.Wait()), f.Forfeit()
+	if f.Replaced() {
+		d.withdraw()
+		return false
+	}
+	stopped := !r.failed && f.LastViews() != nil && d.leftAsKnown(f.LastViews())
 	r.abdicated = r.abdicated || stopped
 	return stopped
 }
@@ -292,7 +280,7 @@ func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
 		return commit.NoneNoted
 	case err != nil || r.job != own.job || r.steps.Commits > own.steps.Commits || len(r.seats) == 0:
 		return commit.Unreadable
-	case commit.Jumps(r.round, own.round), seat.delegate == e.post.incarnation && len(r.seats) == 1: // one that is long past, or its own from an earlier try
+	case v.Rival, commit.Jumps(r.round, own.round):
 		return commit.NoneNoted
 	case commit.Jumps(own.round, r.round) || commit.Jumps(own.steps.Next, r.steps.Next):
 		if !v.Idle || commit.Jumps(commit.NextEra(own.round), r.round) || commit.Jumps(commit.NextEra(own.steps.Next), r.steps.Next) {
@@ -308,28 +296,16 @@ func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
 	return commit.Unreadable
 }
 
-// needsRevival reports whether no member can go on or be mended, though the job could be revived. A view without them would end it.
-// The other members' hosts count even if they are in doubt: they are excluded once every delegate has gone.
-func (d *delegate) needsRevival(a *assembly) bool {
-	if a.resigned() != a.All || d.host.record.steps.Finished() || d.mendable(a) {
-		return false
-	}
-	heldAt := func(sites mesh.SiteSet) func(int) bool {
-		return func(group int) bool {
-			return sites&a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) != 0
-		}
-	}
-	members, offerers := a.Audible|a.gone, d.offerers()
-	// Nobody fetches from a site that has missed a commit, but it can add this delegate's part to its own.
-	completes := func(hosts []mesh.Host) bool { return d.survivesWith(heldAt(members), hosts) }
-	return d.survivesWith(heldAt(members&^mesh.SetOf(a.Self)), offerers...) || slices.ContainsFunc(offerers, completes)
+// mustAbdicate reports whether no member can go on or be mended, though the job could be revived. A view without them would end it.
+func (d *delegate) mustAbdicate(a *assembly) bool {
+	return a.resigned() == a.All && d.remedy(a) == reviveJob
 }
 
 // abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
 // One that has proposed a view first learns which was chosen, since an heir cannot always tell that nothing has committed there.
 func (d *delegate) abdicates(a *assembly) bool {
 	e := d.host
-	if e.inDoubt(d.voted) || d.revival.proposed || !d.needsRevival(a) {
+	if e.inDoubt(d.voted) || d.revival.proposed || !d.mustAbdicate(a) {
 		return false
 	}
 	e.giveUpSeat()

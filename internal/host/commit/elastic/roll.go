@@ -87,7 +87,7 @@ func (c *rollCall) askOn() {
 	if len(c.unasked) == 0 || !e.Knows() || p.claim.seated == 0 || p.leaving || p.now.Sub(c.askedOn) < commit.IdleRepeat {
 		return
 	}
-	c.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], e.news())
+	c.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], e.ownWord())
 	c.turns++
 	p.send(commit.InTurn(c.unasked, c.turns), address{asks: true}, p.scratch, nil)
 }

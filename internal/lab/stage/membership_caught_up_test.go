@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -126,6 +125,12 @@ func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
 				l.restart(&l.a1)
 				l.end()
 				time.Sleep(35 * time.Second)
+				if name == "b0 paused" { // b1 serves the missing part by itself
+					l.goOn(l.a0)
+					mend()
+					l.survives()
+					return
+				}
 				if !errors.Is(l.a0.err(), braid.ErrJobLost) || !errors.Is(l.a1.err(), braid.ErrJobLost) {
 					l.Fatal("a has not been told:", l.a0, l.a1)
 				}
@@ -187,12 +192,12 @@ func TestAJobOutlivesALastMemberThatClosesWhileASiteThatHasCaughtUpIsSilent(t *t
 }
 
 func TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused(t *testing.T) {
-	known.Issue(t, "short-outage-loses-a-caught-up-site", "b has every commit, and is told .*job is lost")
+	t.Parallel()
 	closeAmid(t, "b1 paused")
 }
 
 func TestASiteThatHasCaughtUpGoesOnThoughTheLastMemberClosedAndEndedInACut(t *testing.T) {
-	known.Issue(t, "close-in-an-outage-strands-a-site", "it never came true that they go on")
+	t.Parallel()
 	performLull(t, 1, func(l *lull) {
 		l.Split(1)
 		time.Sleep(2 * time.Second)
@@ -206,7 +211,7 @@ func TestASiteThatHasCaughtUpGoesOnThoughTheLastMemberClosedAndEndedInACut(t *te
 }
 
 func TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart(t *testing.T) {
-	known.Issue(t, "caught-up-host-is-not-counted", "live hosts have every part, and a0 is told .*job is lost")
+	t.Parallel()
 	for minSites := 1; minSites <= 2; minSites++ {
 		t.Run("", func(t *testing.T) {
 			performLull(t, minSites, func(l *lull) {
@@ -242,7 +247,7 @@ func TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart(t *tes
 }
 
 func TestALossIsToldIfASiteThatHasCaughtUpLosesAHostForGood(t *testing.T) {
-	known.Issue(t, "caught-up-site-waits-for-a-dead-host", "it never came true that it is told")
+	t.Parallel()
 	performLull(t, 1, func(l *lull) {
 		l.b1.Kill()
 		l.restart(&l.a1)

@@ -207,7 +207,6 @@ func TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob(t *testing.T) {
 
 // It hears its own hosts throughout, and so does not withdraw.
 func TestAnHeirWhoseFenceGetsThroughAsItsRivalEndsItsClaimDoesNotLoseTheJob(t *testing.T) {
-	known.Issue(t, "two-heirs-revive-one-job", "never came about that the job is revived")
 	c, stalled := rivalHeirs(t), mesh.Site(3)
 	c.relays.Misses = func(_ mesh.Site, _ uint8, q panel.Question) bool {
 		return q.Verb == panel.Fence && q.Gone[0].Host.Site == stalled

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -49,12 +48,12 @@ func (c *club) wantWell(sites mesh.SiteSet) {
 	})
 }
 
-// stallHeir has the first site revive the job until the relays get a question, which they then ignore.
+// stallHeir has the first site revive the job until the relays get a question, which they then ignore. Only its own ignore an end.
 func (c *club) stallHeir(at panel.Verb) {
 	c.run(2 * askTime)
-	asked := false
-	c.relays.Misses = func(_ mesh.Site, _ uint8, q panel.Question) bool {
-		stalls := q.Verb == at && (at == panel.Fence || q.Run != c.at(1, 0).views.Run)
+	asked, old := false, c.at(1, 0).views.Run
+	c.relays.Misses = func(site mesh.Site, _ uint8, q panel.Question) bool {
+		stalls := q.Verb == at && (at == panel.Fence || (at == panel.End && site == 0) || (at == panel.Store && q.Run != old))
 		asked = asked || stalls
 		return stalls
 	}
@@ -121,27 +120,23 @@ func TestAnHeirThatLosesAHostBeforeEndingTheRunGivesWay(t *testing.T) {
 	c.wantWell(pair)
 }
 
-func TestAnHeirThatLosesAHostAfterEndingTheRunIsServedByASiteThatHasCaughtUp(t *testing.T) {
+func TestAnHeirThatLosesAHostAfterEndingTheRunGivesWayToASiteThatHasCaughtUp(t *testing.T) {
 	c := lastOfTwo(t)
 	c.restartFirst(0)
-	c.stallHeir(panel.Store)
+	c.stallHeir(panel.End)
 	c.restartOther(0)
 	c.relays.Misses = nil
-	holder := c.at(1, 1)
-	c.until("the only holder of a part is asked for it", holder.InReserve)
-	exclusions := holder.Exclusions()
-	c.drawLevel(mesh.SetOf(1))
+	c.until("the other site revives the job", func() bool { return c.seated(1) })
 	c.run(2 * keepTime)
-	if again := holder.Exclusions() - exclusions; again != 0 {
-		t.Errorf("it is asked %d times more", again)
+	if n := c.at(1, 1).Exclusions(); n != 0 {
+		t.Errorf("the only holder of a part is excluded %d times", n)
 	}
 	c.drawLevel(mesh.SetOf(0))
-	c.until("the job is revived", func() bool { return c.seated(0) })
+	c.until("the first heir has a seat too", func() bool { return c.seated(0) })
 	c.wantWell(pair)
 }
 
 func TestAnHeirAsksASiteThatMissedTheLastCommitAndHasCaughtUp(t *testing.T) {
-	known.Issue(t, "heir-loses-a-host", "would not ask the only site")
 	c := needingTwo(t, 3)
 	c.restartOther(2)
 	c.run(time.Second)
@@ -152,24 +147,32 @@ func TestAnHeirAsksASiteThatMissedTheLastCommitAndHasCaughtUp(t *testing.T) {
 	c.run(time.Second)
 	c.restartFirst(0)
 	c.run(2 * askTime)
-	c.relays.Ignored = panel.Store
+	c.relays.Misses = func(site mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.End && site != 2 }
 	c.each(mesh.SetOf(0, 2), func(e *Member) { e.Hold(c.now, 1) })
 	c.run(20 * clubTick)
 	c.each(mesh.SetOf(0, 2), func(e *Member) { e.Ready(c.now) })
 	c.until("the heir has ended the run", c.at(2, 0).views.Keeper.Ended)
 	c.restartOther(0)
+	c.restartFirst(2) // or its site would revive the job itself
 	c.run(time.Second)
-	c.relays.Ignored = 0
+	c.relays.Misses = nil
 	c.until("the only holder of a part is asked for it", c.at(2, 1).InReserve)
-	if !slices.ContainsFunc(c.at(0, 1).Reserves(), func(hosts []mesh.Host) bool { return hosts[0].Site == 2 }) {
+	c.run(2 * askTime)
+	c.wantWell(pair | third)
+	if !slices.ContainsFunc(c.at(0, 1).Sources(), func(hosts []mesh.Host) bool { return hosts[0].Site == 2 }) {
 		t.Error("the heir's new host would not ask the only site that has its part")
 	}
 }
 
 func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {
+	wakeAmidARevival(t, panel.Store)
+	wakeAmidARevival(t, panel.End)
+}
+
+func wakeAmidARevival(t *testing.T, at panel.Verb) {
 	for _, stall := range []time.Duration{0, 3 * askTime} {
 		for _, hears := range []mesh.SiteSet{mesh.SetOf(0), mesh.SetOf(1), pair} {
-			t.Run(fmt.Sprint(stall, hears.Sites()), func(t *testing.T) {
+			t.Run(fmt.Sprint(at, stall, hears.Sites()), func(t *testing.T) {
 				c := lastOfTwo(t)
 				old, listed := c.at(0, 0), c.roster
 				c.cut[old.cfg.Self] = true
@@ -180,7 +183,7 @@ func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {
 				}
 				c.restartFirst(0)
 				c.run(2 * askTime)
-				c.stallHeir(panel.Store)
+				c.stallHeir(at)
 
 				round := old.record.round
 				old.Abort(c.now, old.Next(), commit.Fault{Site: 0, Cause: commit.TooFew, Detail: ""})
@@ -206,7 +209,7 @@ func TestAReplacedFirstHostThatWakesDoesNotStopARevival(t *testing.T) {
 func TestASiteWaitsForASilentHeirThatHasEndedTheRun(t *testing.T) {
 	c := lastOfTwo(t)
 	c.restartFirst(0)
-	c.stallHeir(panel.Store)
+	c.stallHeir(panel.End)
 	c.cut[c.roster[0][0]], c.relays.Misses = true, nil
 	c.run(3 * keepTime)
 	c.wantWell(pair)
@@ -249,12 +252,12 @@ func TestASiteStopsWaitingForAnHeirThatIsKnownToHaveGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := lastOfTwo(t)
 			c.restartFirst(0)
-			c.stallHeir(panel.Store)
-			c.cut[c.roster[0][0]] = true
+			c.stallHeir(panel.End)
+			c.cut[c.roster[0][0]], c.relays.Misses = true, nil
 			c.run(2 * keepTime)
 			c.wantWell(pair)
 			end(c, 0)
-			c.until("it stops", func() bool { return c.at(1, 1).Err() != nil })
+			c.until("it revives the job itself", func() bool { return c.seated(1) })
 		})
 	}
 }

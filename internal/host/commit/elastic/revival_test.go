@@ -2,11 +2,11 @@ package elastic
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/panel"
 )
@@ -124,27 +124,61 @@ func TestALastDelegateThatHasNotVotedCountsOnItsHostsThatHave(t *testing.T) {
 }
 
 func TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain(t *testing.T) {
-	c := orphan(t, func(c *club) { c.relays.Ignored = panel.Store })
-	if c.at(1, 0).founding().LastViews() == nil {
+	c := orphan(t, func(c *club) { c.relays.Misses = heirStages["after ending it at home"] })
+	if !c.at(1, 0).views.Keeper.Ended() {
 		t.Fatal("it has not ended the run")
 	}
 	c.at(1, 1).Resign(c.now)
 	c.run(2 * askTime)
-	c.relays.Ignored = 0
+	c.relays.Misses = nil
 	c.drawLevel(mesh.SetOf(1))
 	c.until("it has a seat", func() bool { _, seated := c.at(1, 0).View(); return seated })
 }
 
-func TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun(t *testing.T) {
-	known.Issue(t, "left-out-site-gives-up-its-state", "never came about that it has a seat")
-	c := orphan(t, func(c *club) {
-		c.relays.Ignored = panel.Store
-		clear(c.cut)
-	})
+// The third site hears no host meanwhile, so only relays can tell it of the heir.
+func TestAnotherSiteTakesOverFromAnHeirThatDies(t *testing.T) {
+	for name, misses := range heirStages {
+		t.Run(name, func(t *testing.T) {
+			c := orphan(t, func(c *club) { c.relays.Misses = misses })
+			if ended := c.at(1, 0).views.Keeper.Ended() || c.seated(1); ended != strings.HasPrefix(name, "after") {
+				t.Fatalf("it is %v that it has ended the run", ended)
+			}
+			c.start(1)
+			c.mail, c.relays.Misses = nil, nil
+			clear(c.cut)
+			c.drawLevel(third)
+			c.until("it has a seat", func() bool { return c.seated(2) })
+			c.run(time.Second)
+			if c.vote(third); c.at(2, 0).Commits() != 1 {
+				t.Error("it does not commit")
+			}
+		})
+	}
+}
+
+var heirStages = map[string]func(mesh.Site, uint8, panel.Question) bool{
+	"before it stores its view": func(_ mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.Store },
+	"as it stores its view":     func(site mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.Store && site != 1 },
+	"before it ends the run":    func(_ mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.End },
+	"after ending it at home":   func(site mesh.Site, _ uint8, q panel.Question) bool { return q.Verb == panel.End && site != 1 },
+	"after it has begun":        nil,
+}
+
+func TestNoSiteTakesOverFromAnHeirThatHasCommittedUnheard(t *testing.T) {
+	c := orphan(t, func(*club) {})
+	c.drops = func(from, to mesh.Host) bool { return from.Site != to.Site }
+	if c.vote(mesh.SetOf(1)); c.at(1, 0).Commits() != 1 {
+		t.Fatal("the heir did not commit")
+	}
+	c.start(0)
 	c.start(1)
-	c.relays.Ignored = 0
+	c.mail, c.drops = nil, nil
+	clear(c.cut)
 	c.drawLevel(third)
-	c.until("it has a seat", func() bool { _, seated := c.at(2, 0).View(); return seated })
+	c.run(2 * keepTime)
+	if err := c.at(2, 0).Err(); c.seated(2) || err == nil {
+		t.Errorf("the site that missed the commit is told %v", err)
+	}
 }
 
 func TestAHostWhoseNewDelegateIsInNoJobMayJoinTheNextRun(t *testing.T) {

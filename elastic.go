@@ -25,6 +25,8 @@ func (cfg *JobConfig) checkElastic() error {
 		return fmt.Errorf("the grace is %v; give 0 to wait for every site", cfg.Grace)
 	case cfg.MinSites == 0 && cfg.Grace > 0:
 		return errors.New("only an elastic job can have a grace; set MinSites")
+	case cfg.MinSites == 0 && cfg.KeepPlace:
+		return errors.New("only an elastic job leaves sites out, so KeepPlace needs MinSites")
 	case cfg.MinSites == 0 && len(cfg.Spares) > 0:
 		return errors.New("only an elastic job can have spares; set MinSites")
 	case cfg.MinSites > 0 && len(cfg.Members) > 0:
@@ -86,7 +88,7 @@ func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
 
 // Members lists the sites whose inputs are in the step's results. Once the step has
 // committed it is the same at every site. In a replay it is those of the time,
-// so it lacks this site unless the state that it fetched is from before it left. It also lacks a site that missed the [JobConfig.Grace].
+// so it lacks this site unless the state that it fetched is from before it left. It also lacks a site that missed the [JobConfig.Grace], or was silent and had [JobConfig.KeepPlace].
 func (s *Step) Members() []string {
 	e := s.job.endpoint
 	e.driver.Lock()
@@ -157,7 +159,7 @@ func (j *Job) Err() error {
 }
 
 // Replayed reports whether the others committed the step while this site was catching
-// up. Its operations then read no input, so the caller need not compute any. With a [JobConfig.Grace] it may turn true in a step that has begun.
+// up. Its operations then read no input, so the caller need not compute any. With a [JobConfig.Grace] or [JobConfig.KeepPlace] it may turn true in a step that has begun.
 func (s *Step) Replayed() bool {
 	s.job.endpoint.driver.Lock()
 	defer s.job.endpoint.driver.Unlock()

@@ -105,6 +105,11 @@ type JobConfig struct {
 	// the step commits too, and [Step.Members] lacks it. It gains all of a long delay but the grace and the time to fetch one result (journal/grace.md).
 	// It is off because it changes what is trained. Turn it on when sites are now and then later than a step's sync takes.
 	Grace time.Duration
+	// KeepPlace has this site keep its state if it is left out of an elastic job for a silence of under 30 s, as it would with a Grace.
+	// It then replays the steps that it has missed, and gets no [ErrExcluded]. That spares it a fetch of the state, and a caller that cannot
+	// load one a new launch; the members copy their results meanwhile. It is off because a step may then commit without this site's inputs,
+	// which older callers do not expect. Turn it on if the caller reads [Step.Members]. Sites may differ in it (journal/custody.md).
+	KeepPlace bool
 	// Founding, if not zero, is the [Job.Founding] of the elastic job that this host was in before it restarted.
 	// If that has ended, the host gets [ErrJobLost], and does not wait for the next of its name.
 	Founding uint64
@@ -246,7 +251,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
-		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate, Grace: cfg.Grace,
+		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate, Grace: cfg.Grace, KeepPlace: cfg.KeepPlace,
 		MinSites: cfg.MinSites, Founding: cfg.Founding, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ type membership struct {
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	cfg.OtherKind = fixed.Glance
-	settings := elastic.Config{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, Founding: j.cfg.Founding,
+	settings := elastic.Config{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, KeepPlace: j.cfg.KeepPlace, Founding: j.cfg.Founding,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Groups: j.cfg.Groups,
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {

@@ -36,6 +36,7 @@ type JobConfig struct {
 	Layout        string        // only compared
 	ExcludeLate   bool          // of an elastic job: see elastic.Config
 	Grace         time.Duration // likewise
+	KeepPlace     bool          // likewise
 	MinSites      int           // if not zero, the job is elastic, and Hosts and Weights are only how it begins
 	Founding      uint64        // of an elastic job: see elastic.Config
 	Firsts        []mesh.Host   // of an elastic job: each site's first host before any spare stood in; nil if none has

@@ -114,7 +114,7 @@ func (j *elasticJob) judgeFetch(t *elasticTrainer) {
 // noteForfeit is for a caller that gives up its step. As promised, a late site then loses its state, though a seat may be on its way.
 func (a *elasticAttempt) noteForfeit() {
 	t, j := a.trainer, a.trainer.job
-	if j.cfg.Grace > 0 && !a.step.Replayed() && !t.elastic.Members().Has(t.site) {
+	if (j.cfg.Grace > 0 || j.cfg.KeepPlace) && !a.step.Replayed() && !t.elastic.Members().Has(t.site) {
 		j.troubles.sites[t.site].gaveUp = j.world.now
 	}
 }

@@ -108,9 +108,7 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	if !g.fault.Exists() {
 		g.leave |= d.tardy(a, g.leave)
 	}
-	if d.host.cfg.Grace > 0 {
-		g.owed, g.forgone = a.All&^a.resigned(), d.forgone()
-	}
+	g.owed, g.forgone = d.creditors(a), d.forgone()
 	commits := r.steps.Commits
 	if g.unanimous {
 		g.fault, commits = commit.Fault{}, commits+1

@@ -11,6 +11,7 @@ import (
 // In a job with a grace, a site that keeps a step waiting for longer loses its seat as any other would, by a change of view. So
 // no rule of voting changes. But its hosts keep their state, and the members owe it their results (record.owed). It is then
 // a site that is catching up and has fetched the state already: it replays the step, and is seated once it is level.
+// So is a silent site that has asked to keep its place, in any job.
 //
 // A step aborts if its broadcast's root is left out. The root's caller must then be told of that abort too, and falls further behind
 // with each. So a retry insists on its roots: it gives them no limit, and waits for one that is out to come back.
@@ -118,6 +119,17 @@ func (d *delegate) lostRoot(a *assembly) commit.Fault {
 	return commit.Fault{}
 }
 
+// creditors returns the members that are owed results if they are left out now.
+func (d *delegate) creditors(a *assembly) mesh.SiteSet {
+	if d.host.cfg.Grace > 0 {
+		return a.All &^ a.resigned()
+	}
+	return a.silent() &^ (a.resigned() | d.longSilent) & a.where(func(m attendee) bool {
+		c := d.host.post.remote(m.seat.Hosts[0])
+		return m.keepsPlace || (c != nil && c.last != nil && c.last.keepsPlace)
+	})
+}
+
 // forgone returns the sites that are owed results and have no use for them: they have given up their state, or have long been silent.
 func (d *delegate) forgone() (sites mesh.SiteSet) {
 	e := d.host
@@ -183,7 +195,7 @@ func (e *Member) Owed() (commits uint64, ok bool) {
 // spoilt reports whether some host of a site without a seat has not kept its state, so that the rest must give up theirs.
 func (d *delegate) spoilt() bool {
 	e := d.host
-	return e.cfg.Grace > 0 && (!e.standing.late || slices.ContainsFunc(d.hosts(), func(c *contact) bool {
+	return (e.cfg.Grace > 0 || e.cfg.KeepPlace) && (!e.standing.late || slices.ContainsFunc(d.hosts(), func(c *contact) bool {
 		n := c.latest
 		return e.post.now.Sub(c.heard) >= keepTime || (n != nil && (n.leaving || n.failure != commit.Healthy || (n.standing.seat == 0 && !n.standing.late)))
 	}))

@@ -27,6 +27,8 @@ type Config struct {
 	ExcludeLate bool
 	// Grace, if not zero, is how long a step waits for a site once MinSites are in it: see grace.go.
 	Grace time.Duration
+	// KeepPlace has the members owe this site their results if they leave it out for silence, though there is no grace.
+	KeepPlace bool
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
@@ -655,7 +657,7 @@ func (e *Member) exclude(was commit.Ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Member) news() news {
-	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, serves: e.serves()}
+	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, serves: e.serves(), keepsPlace: e.cfg.KeepPlace}
 }
 
 // ownWord is news for a host that is no contact. Since a plain host's delegate may be away, it adds whether it has a seat and

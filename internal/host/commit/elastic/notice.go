@@ -80,6 +80,8 @@ type news struct {
 	acceptor commit.Acceptor[ruling]
 	hasVoted bool // in this round, even if a host has restarted since
 
+	keepsPlace bool // as in Config
+
 	// See reports.go.
 	serves  bool
 	report  siteReport // between delegates

@@ -45,7 +45,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.ForgottenCause:   "for no reason.*forgotten",
 		plant.GraceHang:        "no step commits while site . is away",
 		plant.ShortGrace:       "left out with no cause",
-		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late",
+		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late|was silent for only",
 		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
 		plant.BarePriorities:   "less than a share",
 		plant.BusyStalls:       "less than a share: .*background true",
@@ -107,7 +107,9 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestAFixedJobWaitsBesideOneEmptyDisk", "TestAnElasticJobWaitsBesideOneEmptyDisk"}
 	case plant.ForgottenCause:
 		return []string{"TestSeeds", "TestElasticSeeds"}
-	case plant.ShortGrace, plant.LateFetch:
+	case plant.LateFetch:
+		return []string{"TestGraceSeeds", "TestSilenceSeeds"}
+	case plant.ShortGrace:
 		return []string{"TestGraceSeeds"}
 	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
 		return []string{"TestShareSeeds"}

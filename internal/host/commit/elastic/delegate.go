@@ -15,6 +15,7 @@ type delegate struct {
 	host        *Member
 	site        news      // what it tells the other sites
 	openedAt    time.Time // when any member was first known to have opened this round's step
+	tally       commit.Tally
 	acceptor    commit.Acceptor[ruling]
 	voted       bool         // the site has, whatever it says now
 	begun       mesh.SiteSet // the members at which every host is known to have begun the step
@@ -175,6 +176,7 @@ func (d *delegate) presentSeatID() uint64 {
 func (d *delegate) sumUpSite() {
 	e := d.host
 	d.site = e.news()
+	d.muster()
 	if e.standing.seat == 0 {
 		d.sumUpOutsider()
 	} else {
@@ -244,13 +246,12 @@ func (d *delegate) sumUpTeam(all []standing, hosts []*contact) (present bool) {
 }
 
 func (d *delegate) sumUpMember() {
-	sum, state := d.host.own, &d.site.standing
+	sum, state := d.tally.Sum(d.host.cfg.Self.Site), &d.site.standing
 	if d.presentSeatID() != state.seat { // a host has restarted, or gave up just as the site was seated
 		state.health, sum.Voted = resigned, false
 	}
 	d.site.roots = d.host.roots
 	for _, c := range d.hosts() {
-		sum.Add(c.host.Site, d.stateOf(c))
 		if d.stateOf(c).Opened {
 			d.site.roots |= c.latest.roots
 		}
@@ -318,18 +319,11 @@ func (d *delegate) stateOf(c *contact) commit.StepState {
 
 // straggler returns this site's slowest host, and how far it has come.
 func (d *delegate) straggler() (commit.Stage, mesh.Host) {
-	e := d.host
-	worst, who := e.own.Progress(), e.cfg.Self
-	for _, c := range d.hosts() {
-		s := d.stateOf(c).Progress()
-		if !e.post.hears(c) {
-			s = commit.Absent
-		}
-		if commit.Suspicion[s] > commit.Suspicion[worst] {
-			worst, who = s, c.host
-		}
+	worst, place := d.tally.Slowest()
+	if place == 0 {
+		return worst, d.host.cfg.Self
 	}
-	return worst, who
+	return worst, d.host.post.locals[place].host
 }
 
 func (d *delegate) localSuspect() commit.Fault {

@@ -7,7 +7,7 @@
 //
 //	the host              Member (member.go, record.go)
 //	its messages          post (post.go, notice.go, brief.go, rivals.go)
-//	the open step         delegate (delegate.go, assembly.go, agenda.go, grace.go, trial.go)
+//	the open step         delegate (delegate.go, tally.go, assembly.go, agenda.go, grace.go, trial.go)
 //	who comes next        agenda.go, chase.go
 //	the next view         regroup.go
 //	who has the state     reports.go, mending.go, absentees.go

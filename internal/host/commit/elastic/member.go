@@ -140,6 +140,7 @@ func New(cfg Config, now time.Time) *Member {
 	if e.post.place == 0 {
 		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
 		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.roll.vacant)
+		e.delegate.muster()
 	}
 	return e
 }
@@ -389,6 +390,7 @@ func (e *Member) Suspect(now time.Time) commit.Fault {
 		return f
 	}
 	if e.delegate != nil {
+		e.delegate.muster()
 		return e.delegate.suspect()
 	}
 	head := e.post.locals[0]
@@ -449,6 +451,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if !e.Knows() && e.failure == commit.Healthy && n.record.exists() && n.record.job == e.cfg.Founding && (n.leaving || n.failure == commit.Lost) {
 		e.follow(n)
 	}
+	routine := e.delegate != nil && e.delegate.routine(from, n)
 	c, current := p.take(from, n)
 	if current && n.record.exists() && !e.Knows() && e.cfg.Given(from) && (n.failure == commit.Lost || e.cfg.closing(n)) {
 		e.clash.NoteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
@@ -482,6 +485,9 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	p.noteEnded(from, n)
 	if e.delegate != nil {
 		e.delegate.noteStray(from, n)
+	}
+	if routine && e.failure == commit.Healthy && !e.delegate.count(n.place) {
+		return nil
 	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
@@ -174,7 +175,7 @@ func (s *Seat) Valid() bool {
 	return len(s.Hosts) > 0 && s.listed < mesh.MaxHosts && s.Weight > 0 && s.Weight <= math.MaxUint16 && max(s.round, s.step) <= commit.MaxCounter
 }
 
-// hostList is some of one site's hosts. They travel as runs of numbers, since a site's are mostly one run.
+// hostList is some of one site's hosts. They travel as runs of numbers, since a site's are mostly one run. It is never modified.
 type hostList []mesh.Host
 
 // Append implements wire.Custom.
@@ -193,6 +194,19 @@ func (l *hostList) Append(b []byte) []byte {
 	return b
 }
 
+// everyHost has each site's possible hosts. A list that is one run is a part of that, so reading it costs the same at any length.
+var everyHost = func() (sites [mesh.MaxSites]func() hostList) {
+	for site := range sites {
+		sites[site] = sync.OnceValue(func() (hosts hostList) {
+			for id := range uint16(mesh.MaxHosts) {
+				hosts = append(hosts, mesh.Host{Site: mesh.Site(site), ID: id})
+			}
+			return hosts
+		})
+	}
+	return sites
+}()
+
 // Read implements wire.Custom.
 func (l *hostList) Read(r *wire.Reader) {
 	left := r.Number(mesh.MaxHosts)
@@ -203,8 +217,10 @@ func (l *hostList) Read(r *wire.Reader) {
 		first := r.Number(mesh.MaxHosts - 1)
 		run := r.Number(min(left, mesh.MaxHosts-first))
 		r.Require(run != 0)
-		for id := first; id < first+run; id++ {
-			*l = append(*l, mesh.Host{Site: site, ID: uint16(id)})
+		if hosts := everyHost[site]()[first : first+run : first+run]; *l == nil {
+			*l = hosts
+		} else {
+			*l = append(*l, hosts...)
 		}
 		left -= run
 	}

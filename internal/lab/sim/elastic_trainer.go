@@ -72,7 +72,7 @@ func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	for group := t.place; group < j.groups; group += len(j.posts[p.site]) {
 		t.groups = append(t.groups, uint32(group))
 	}
-	if j.cfg.Grace > 0 { // a late host asks for the results of the groups that it has opened
+	if j.cfg.Grace > 0 || j.cfg.KeepPlace { // a late host asks for the results of the groups that it has opened
 		for _, group := range t.groups {
 			t.core.Prepare(p.now(), group)
 		}

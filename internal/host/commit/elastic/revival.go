@@ -230,7 +230,9 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 		seat, ok := e.record.seatOf(h.Site)
 		c := e.post.remote(h)
 		gaveUp := c != nil && e.post.hears(c) && c.latest.record.round == e.record.round && !c.latest.revives()
-		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp
+		spare := e.post.speaker(h.Site)
+		replaced := slices.Contains(e.cfg.Replaces, h) || (spare != nil && spare.host != h && slices.Contains(spare.replaces, h.ID))
+		return h == e.cfg.Self || (ok && seat.Hosts[0] == h) || gaveUp || replaced
 	})
 	d.revival.founding.Follow(e.views.Run, d.revival.attempt, func(site mesh.Site) bool {
 		c := e.post.speaker(site)

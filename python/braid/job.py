@@ -66,6 +66,9 @@ def join(
     # A site that is very late costs the grace and the fetch of one result. Off because it changes what is trained:
     # set it when sites are now and then later than a step's sync takes (journal/grace.md).
     grace: float | None = None,
+    # A site that is silent for under 30 s fetches no state. Off because a step may then commit without this site's inputs:
+    # turn it on if the script reads Job.members, as Elastic does (journal/custody.md).
+    keep_place: bool = False,
     check_founders: bool = True,
     keep_results: bool = True,
     rejoin: bool = True,
@@ -102,6 +105,7 @@ def join(
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
         grace: Seconds for which an elastic job's step waits for a late site, once ``min_sites``, and at least two, are in it. It then commits without
             that site's inputs. The site gets the results all the same, and finds itself missing from Job.members.
+        keep_place: If this site is left out of an elastic job for a silence of under 30 s, give it the results that it has missed, as ``grace`` does.
         check_founders: Want an elastic job's state after its first commit, and lose the job if the sites' differ.
             Turn it off if equal states may differ in their bytes.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
@@ -148,6 +152,7 @@ def join(
         "layout": layout,
         "check_founders": check_founders and min_sites > 0,
         "exclude_late": exclude_late,
+        "keep_place": keep_place,
         "grace_ms": max(milliseconds(grace), 1) if grace else 0,
     }
     job = Job(connection, spec, local_rank, timeout, keep_results)

@@ -142,7 +142,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: spec.Hosts, Members: j.spec.Members, Weights: spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: spec.Spares,
 		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond,
-		Grace: time.Duration(j.spec.GraceMS) * time.Millisecond}
+		KeepPlace: j.spec.KeepPlace, Grace: time.Duration(j.spec.GraceMS) * time.Millisecond}
 	cfg.Founding = j.spec.founding
 	var err error
 	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))

@@ -87,6 +87,7 @@ type jobSpec struct {
 	Spares        map[string]map[int]int `json:"spares"`
 	Layout        string                 `json:"layout"`
 	ExcludeLate   bool                   `json:"exclude_late"`
+	KeepPlace     bool                   `json:"keep_place"`
 	GraceMS       int64                  `json:"grace_ms"`
 	CheckFounders bool                   `json:"check_founders"`
 	NoRejoin      bool                   `json:"no_rejoin"`      // nobody will take the place of a rank that has gone

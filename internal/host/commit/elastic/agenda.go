@@ -68,6 +68,7 @@ type agenda struct {
 	owed      mesh.SiteSet // those that are owed results if they leave
 	imminent  bool         // a member is about to be left out
 	unripe    bool         // the reason for the seals may yet come
+	partial   bool         // some that fell silent with those that leave have yet to use up the patience, and the step waits for them too
 	wary      bool         // the open step lacks a member's host
 	near      bool         // some site is replaying
 }
@@ -97,9 +98,10 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	} else if d.awaitsOutsider() && g.leave == a.All {
 		g.leave = 0
 	}
-	doomed := d.site.unheard & a.where(func(m attendee) bool {
+	fading := a.where(func(m attendee) bool {
 		return a.enough(a.Audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})
+	doomed := d.site.unheard & fading
 	g.imminent = doomed&^d.donors(a, doomed) != 0 && (a.All&^doomed).Len() >= a.minSites
 	g.paused = applicants.awaited != 0 && !g.fault.Exists() && (d.host.views.Sealed || !d.reseatingFor(pausePatience))
 	g.unanimous = a.unanimous() && !g.paused
@@ -128,6 +130,7 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	}
 	if d.host.views.Sealed && a.now.Sub(commit.FirstTime(&d.sealedAt, a.now)) < commit.QuietAfter {
 		g.unripe = g.imminent || a.Audible&^a.where(func(m attendee) bool { return m.Sealed }) != 0
+		g.partial = g.leave&fading != 0 && fading&^(lost|g.leave) != 0
 	}
 	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
 	if applicants.wants > r.kept {

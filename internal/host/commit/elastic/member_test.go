@@ -272,3 +272,19 @@ func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
 		t.Errorf("it was told: %v", err)
 	}
 }
+
+// Each change would begin the open step's sum again.
+func TestSitesThatFallSilentTogetherLeaveInOneChange(t *testing.T) {
+	c := newClub(t, 7)
+	changes := c.at(0, 0).Changes()
+	c.each(mesh.Below(7), func(e *Member) { e.Open(c.now, e.Next()) })
+	for _, site := range []mesh.Site{2, 4, 6} {
+		c.run(250 * time.Millisecond)
+		c.each(mesh.SetOf(site), func(e *Member) { c.cut[e.cfg.Self] = true })
+	}
+	c.run(DefaultPatience + 200*time.Millisecond)
+	c.wantMembers(mesh.SetOf(0, 1, 3, 5))
+	if got := c.at(0, 0).Changes() - changes; got != 1 {
+		t.Errorf("the members have changed %d times", got)
+	}
+}

@@ -104,7 +104,7 @@ func (g *agenda) successor(a *assembly, notes func() commit.Testimony) (record, 
 		}
 	}
 	r := *a.record
-	if g.unripe && !g.reseats() {
+	if (g.unripe && !g.reseats()) || g.partial {
 		return r, false
 	}
 	switch settled := s.Settle(len(a.members), notes); settled {

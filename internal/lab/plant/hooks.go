@@ -75,6 +75,7 @@ var hooks = []hook{
 		if plant.On(plant.FalseSilence) && a.record.steps.Next%16 == 15 {
 			d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 		}`},
+	{file: "host/commit/elastic/reports.go", at: "(has || e.InReserve())", after: " && (s.seat != 0 || !plant.On(plant.NoReports))"},
 	{file: "host/commit/elastic/member.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
 	{file: "host/commit/ledger.go", at: "f := h[i].Fault", after: `
 		if plant.On(plant.ForgottenCause) && f.Exists() {

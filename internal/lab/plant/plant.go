@@ -32,6 +32,7 @@ const (
 	EarlyVote      Bug = "early-vote"       // a site that is admitted votes before it has caught up
 	LostJob        Bug = "lost-job"         // the job is lost whenever a site is left out
 	FalseSilence   Bug = "false-silence"    // a site that is heard is left out as silent
+	NoReports      Bug = "no-reports"       // a host with no seat never says that it has the state
 	ForgottenCause Bug = "forgotten-cause"  // every abort's cause is said to be forgotten, in a fixed job too
 	LostByOneDisk  Bug = "lost-by-one-disk" // a job is lost when it must change its view and any voter has lost its disk, in a fixed job too
 

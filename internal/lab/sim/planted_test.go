@@ -42,6 +42,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.StaleInput:       "committed a wrong result at .* among",
 		plant.EarlyVote:        "voted before it had caught up",
 		plant.LostJob:          "the job was lost with no cause",
+		plant.NoReports:        "the job was lost",
 		plant.FalseSilence:     "left out with no cause",
 		plant.LostUnvoted:      "was lost with no cause",
 		plant.LostByOneDisk:    "was lost with no cause",
@@ -112,6 +113,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestAFixedJobWaitsBesideOneEmptyDisk", "TestAnElasticJobWaitsBesideOneEmptyDisk"}
 	case plant.ForgottenCause:
 		return []string{"TestSeeds", "TestElasticSeeds"}
+	case plant.NoReports:
+		return []string{"TestReserveSeeds"}
 	case plant.LateFetch:
 		return []string{"TestGraceSeeds", "TestSilenceSeeds"}
 	case plant.ShortGrace:

@@ -73,6 +73,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
 - [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
 - [grace.md](grace.md): a late site loses its seat, and keeps its state
+- [custody.md](custody.md): one table of reports says who has the state, and an heir is on record before it ends the old run
 - [trials.md](trials.md): the sum without a silent site begins before it is left out
 - [returning.md](returning.md): what a returning site costs the members
 

@@ -9,5 +9,5 @@
   That leaves the job as a0's death would, but for a0's reserve. If b then loses a host for good, it meets [a known wait](caught-up-site-waits-for-a-dead-host.md).
 - **Tried for the first, and taken back:** Asking every host whose team held the state (`e.held == s.holds` in `hearSite`). The test then passes. But only `Begin` shows that a caller has loaded what `CatchUp` gave it.
   One that could not, and shares before it calls `CatchUp` again, would put an older state in reserve under the new date. A job could be revived from that.
-- **Left to try:** Keep `Behind` false until such a caller's next `Begin`, and ask for the state with that call's `ErrExcluded`. Or keep a copy of what was fetched, which doubles its memory.
-- **Tests:** `TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart`. `TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart` is expected to fail.
+- **Fix,** of the first: A host keeps what it has fetched as a reserve, so nobody need know whether its caller has loaded that. A member is now mended from [any host that reports a part](../custody.md), which replaces the fix of the second.
+- **Tests:** `TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart` and `TestAJobOutlivesTwoRestartsIfAHostThatHasCaughtUpHoldsThePart`.

@@ -12,6 +12,7 @@ Neither can fork a job. An heir that has withdrawn never begins under that id, a
 
 **Cost.** That site's callers are excluded once more, and load their own state again. An heir that has ended the old run still needs all its hosts back.
 
-**Open.** Hosts fetch only from members, and from sites that were in the last commit. If the only copy is at another site that has caught up, the heir waits without end. Plain hosts would have to be told of that site, which takes a new field.
+**Later.** Hosts fetched only from members, and from sites that were in the last commit, so the heir waited without end for a copy at any other. They now ask [every site that reports a part](../custody.md).
+An heir that is no longer level always withdraws, since another can follow it, and `lendState` has gone.
 
-**Test.** `TestAnHeirThatLosesAHostBeforeEndingTheRunGivesWay` and `TestAnHeirThatLosesAHostAfterEndingTheRunIsServedByASiteThatHasCaughtUp`. `TestAnHeirAsksASiteThatMissedTheLastCommitAndHasCaughtUp` is expected to fail.
+**Test.** `TestAnHeirThatLosesAHostBeforeEndingTheRunGivesWay`, `TestAnHeirThatLosesAHostAfterEndingTheRunGivesWayToASiteThatHasCaughtUp` and `TestAnHeirAsksASiteThatMissedTheLastCommitAndHasCaughtUp`.

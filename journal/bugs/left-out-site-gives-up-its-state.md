@@ -34,11 +34,11 @@ Letting a left-out site propose to the old panel was weighed and dropped. Moves 
 
 Hosts also stopped three seconds after they had heard of the fence, though the revival was only waiting for a relay. They now wait with it.
 
-**Open.** The job is lost if the founding site's first host dies between ending the old run and beginning the new one. Relays keep only the id of an ended run, so nobody else can tell that from a revival that has committed and closed.
+The job was also lost if the founding site's first host died between ending the old run and beginning the new one. [Another site now follows it](../custody.md).
 
-It is lost too if the last members were enough to commit, and a voter of theirs has restarted: see [the notes](most-first-hosts-restart.md). For a sole member with one relay, a note on disk would not help.
+**Open.** It is lost if the last members were enough to commit, and a voter of theirs has restarted: see [the notes](most-first-hosts-restart.md). For a sole member with one relay, a note on disk would not help.
 In one run it commits nothing. In another it is cut off and commits, as it must, and its disk is then put back. The other site sees the same in both.
 
 **Test.** `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEachSiteInTurn`, `TestAnElasticJobOutlivesItsLastMembersFirstHost`, `TestReserveSeeds` and `TestRevivalSeeds` in the simulator, whose judge of losses now counts left-out first hosts too.
 `TestAnElasticJobOutlivesTheFirstHostAndRelayOfASoleMemberThatHasYetToCommit` is expected to fail.
-So is `TestAnotherSiteTakesOverFromAnHeirThatDiesAfterEndingTheRun`. The later fixes have `TestAJobIsRevivedAfterItsPanelHasMoved`, `TestAJobIsRevivedFromAHostThatHasVoted` and `TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain`.
+The later fixes have `TestAnotherSiteTakesOverFromAnHeirThatDies`, `TestAJobIsRevivedAfterItsPanelHasMoved`, `TestAJobIsRevivedFromAHostThatHasVoted` and `TestAnHeirThatLosesAHostAfterEndingTheRunTriesAgain`.

@@ -9,6 +9,6 @@
 - **Cost:** While a site is catching up, a true loss is said `Patience` later, or up to 30 s later if a host of that site is silent. Steps may abort with *too few sites* meanwhile. No message changes.
   `Close` at another host than the first may take its whole 5 s meanwhile. If the first closes and ends in a cut, [the other site waits for it](close-in-an-outage-strands-a-site.md).
 - **Not done:** Abdicating whenever a site might have the state is a smaller rule. But a site that has caught up [counts its own silent host without limit](caught-up-site-waits-for-a-dead-host.md), so a loss would become a wait for a dead host.
-- **Open:** For that reason a first host that calls `Close` still ends the job if the other site's last word had no offer, as when one of its hosts is paused, or did not yet tell of the state.
+- **Later:** A first host that called `Close` still ended the job if the other site's last word had no offer, as when one of its hosts was paused. With [the table of reports](../custody.md) it abdicates whenever a site is catching up.
 - **Tests,** in `stage/membership_caught_up_test.go`: `TestAJobOutlivesAShortOutageOfASiteThatHasCaughtUp`, `TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp` and `TestAJobOutlivesALastMemberThatClosesWhileASiteThatHasCaughtUpIsSilent`.
-  Two more check that the wait ends, and that no older state is revived. `TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused` is expected to fail.
+  Two more check that the wait ends, and that no older state is revived. `TestAJobOutlivesALastMemberThatClosesWhileAHostThatHasCaughtUpIsPaused` has the later case.

@@ -24,8 +24,8 @@
 
 **Tried.** Making a rival's host count as occupied did nothing, since only open runs have occupants.
 
-**Open.** An heir that stalls for longer, and ends the old run in the round trips after its rival has given up on it, still stops both. To go on, one would have to know that the other never began, and relays keep only the id of an ended run: [the same gap](left-out-site-gives-up-its-state.md) loses the job when an heir dies.
+**Later.** An heir that stalled for longer, and ended the old run in the round trips after its rival had given up on it, still stopped both. Now [it first stores its view](../custody.md), which a fenced heir cannot.
 
 **Test.** `TestTwoSitesThatCannotHearEachOtherReviveAJobOnce` in the simulator, `TestOneOfTwoHeirsThatCannotHearEachOtherRevivesTheJob` and `TestAnHeirGoesOnWithoutARivalThatStaysAway`.
 `TestAnHeirThatWakesAsItsRivalEndsItsClaimDoesNotLoseTheJob` passes since an heir that cannot hear its own hosts [withdraws](heir-loses-a-host.md).
-`TestAnHeirWhoseFenceGetsThroughAsItsRivalEndsItsClaimDoesNotLoseTheJob` is expected to fail.
+`TestAnHeirWhoseFenceGetsThroughAsItsRivalEndsItsClaimDoesNotLoseTheJob` has that case.

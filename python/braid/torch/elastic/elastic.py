@@ -57,7 +57,7 @@ class Elastic(Member):
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
         self._snapshot: Snapshot | None = None  # while the iteration's sum has yet to count
         self._void = Embargo()
-        super().__init__(min_sites, options, state)
+        super().__init__(min_sites, {"keep_place": True, **(options or {})}, state)
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """As iterations(), but each comes as an Attempt, whose `with` block catches ExcludedError."""

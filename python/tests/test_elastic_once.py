@@ -173,7 +173,7 @@ def test_a_sum_that_was_complete_as_its_step_aborted_is_not_written(sites):
 
 
 def cut_once(rank):
-    trainer, given = Trainer().join(2, {"patience": 1}), []
+    trainer, given = Trainer().join(2, {"patience": 1, "keep_place": False}), []
     for attempt in trainer.elastic.attempts(6):
         given.append(attempt.iteration)
         if attempt.iteration == 2:
@@ -198,6 +198,33 @@ def test_a_site_that_was_left_out_saves_nothing_until_it_has_the_members_state(s
     sites.lab.undo()
     (given, weights), (all_given, theirs) = sites.result("north"), sites.result("east", "west")
     assert weights == theirs and all_given == list(range(6)) and given == sorted(set(given)) and 3 not in given
+
+
+def cut_with_no_block(rank):
+    trainer, given = Trainer().join(2, {"patience": 1}), []
+    for iteration in trainer.elastic.iterations(6):
+        given.append(iteration)
+        if iteration == 2:
+            rank.note(f"{rank.site} waits")
+            rank.wait("cut")
+        elif iteration == 5:
+            rank.note("gone on")
+        trainer.optimizer.zero_grad()
+        loss_on(trainer.model, iteration, trainer.elastic.rank).backward()
+        trainer.optimizer.step()
+    return given, trainer.weights()
+
+
+def test_a_site_that_was_briefly_silent_is_given_every_iteration_with_no_new_launch(sites):
+    sites.launch(cut_with_no_block)
+    for site in ("east", "west", "north"):
+        sites.wait(f"{site} waits")
+    sites.lab.fault("isolate", "site/north")
+    sites.note("cut")
+    sites.wait("gone on")
+    sites.lab.undo()
+    given, _ = sites.result()
+    assert given == list(range(6))
 
 
 def withdrawing(rank):

@@ -139,7 +139,8 @@ func (f *Founding) stopAsHeir(now time.Time) bool {
 		return false
 	}
 	rivals := slices.DeleteFunc(slices.Clone(i.found), func(run panel.RunID) bool { return run == l.forerunner })
-	if i.alone = i.alone || f.stop(now, rivals, mesh.SetOf(f.cfg.site()), true); !i.alone {
+	i.alone = i.alone || f.stop(now, rivals, mesh.SetOf(f.cfg.site()), true)
+	if !i.alone {
 		return false
 	}
 	fenced := f.stop(now, []panel.RunID{l.forerunner}, mesh.SetOf(f.cfg.site()), true)

@@ -111,7 +111,8 @@ func TestAFirstHostTalliesItsHostsWithoutWalkingThem(t *testing.T) {
 	}
 	for _, deliver := range slices.Clone(c.mail) {
 		first.deadline = time.Time{}
-		if deliver(); !first.deadline.IsZero() {
+		deliver()
+		if !first.deadline.IsZero() {
 			ticks++
 		}
 	}

@@ -169,7 +169,8 @@ func (d *delegate) rowOf(a *assembly, site mesh.Site) custody.Site {
 		case spoke:
 		case !seated && (c.heard.IsZero() || d.outlasted(c.heard)):
 		case reported && n.record.steps.Commits == e.Commits():
-			if w = n.report.words[place]; !p.hears(c) {
+			w = n.report.words[place]
+			if !p.hears(c) {
 				w = min(w, custody.Silent)
 			}
 		case n != nil && n.failure != commit.Healthy && n.failure != commit.Replaced:

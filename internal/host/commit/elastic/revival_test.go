@@ -149,7 +149,8 @@ func TestAnotherSiteTakesOverFromAnHeirThatDies(t *testing.T) {
 			c.drawLevel(third)
 			c.until("it has a seat", func() bool { return c.seated(2) })
 			c.run(time.Second)
-			if c.vote(third); c.at(2, 0).Commits() != 1 {
+			c.vote(third)
+			if c.at(2, 0).Commits() != 1 {
 				t.Error("it does not commit")
 			}
 		})
@@ -167,7 +168,8 @@ var heirStages = map[string]func(mesh.Site, uint8, panel.Question) bool{
 func TestNoSiteTakesOverFromAnHeirThatHasCommittedUnheard(t *testing.T) {
 	c := orphan(t, func(*club) {})
 	c.drops = func(from, to mesh.Host) bool { return from.Site != to.Site }
-	if c.vote(mesh.SetOf(1)); c.at(1, 0).Commits() != 1 {
+	c.vote(mesh.SetOf(1))
+	if c.at(1, 0).Commits() != 1 {
 		t.Fatal("the heir did not commit")
 	}
 	c.start(0)

@@ -16,6 +16,7 @@ type delegate struct {
 	site        news      // what it tells the other sites
 	openedAt    time.Time // when any member was first known to have opened this round's step
 	tally       commit.Tally
+	musteredAt  time.Time
 	acceptor    commit.Acceptor[ruling]
 	voted       bool         // the site has, whatever it says now
 	begun       mesh.SiteSet // the members at which every host is known to have begun the step

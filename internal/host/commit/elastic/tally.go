@@ -7,11 +7,15 @@ import (
 
 // A delegate's Tick walks all its hosts, so one after each of their notices would cost the square of their number.
 // Most only repeat themselves, or say how far a host has come in the step. Those go into a running tally, and a Tick follows
-// only if that is news for the site. Whatever else they hold waits for the next heartbeat.
+// only if that is news for the site. Whatever else they hold waits for the next.
+
+// ticksPerHeartbeat is how many such notices still bring one. With none, up to two heartbeats could pass between a site's own notices.
+const ticksPerHeartbeat = 4
 
 // muster brings the tally up to date.
 func (d *delegate) muster() {
 	e := d.host
+	d.musteredAt = e.post.now
 	d.tally.Reset(len(e.post.locals))
 	d.tally.Set(0, e.own)
 	for i, c := range d.hosts() {
@@ -24,6 +28,9 @@ func (d *delegate) muster() {
 func (d *delegate) routine(from mesh.Host, n *notice) bool {
 	e, p := d.host, d.host.post
 	if n.place == 0 || n.place >= len(p.locals) || p.locals[n.place].host != from || !p.hears(p.locals[n.place]) {
+		return false
+	}
+	if p.now.Sub(d.musteredAt) >= e.cfg.Heartbeat()/ticksPerHeartbeat {
 		return false
 	}
 	last := p.locals[n.place].latest

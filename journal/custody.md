@@ -40,6 +40,7 @@ Seven planted bugs fail. The old order fails the new assertion, that some run is
 - Others may find an heir's stored view before it has confirmed its ends, and tell it of its own seat. It must not take that (`disclaim`, and `follow`).
 - Redrawn seeds showed two older faults. `seek` told hosts of a fence without saying that it was a revival's, so they stopped as replaced. An heir waited for ever for a first host that a spare had replaced.
 - `TestRevivalSeeds` 1253 failed once on the way, with no wrong answer. One returning site gave up its replay, the members kept a newer state, and another returning site was excluded for that. The judge knows of no such cause. It was left.
+- Of 1,350 elastic seeds, 55 lost the job before, and 57 to 66 in five runs since. The judge found a cause for each, and any change redraws the seeds, but the rise was not traced. Of 45 revival seeds, 12 lost it before, and 6 to 9 since.
 
 ## A silent site keeps its place
 
@@ -50,13 +51,16 @@ In 45 drawn silences of 2 to 20 s no host was excluded, or fetched the state (`T
 ## A first host of 1,400
 
 It had a Tick, which walks every host, for each notice. Notices now go into `commit.Tally`, and a Tick follows only if that is news for the site. A list of hosts that is one run is no longer copied as it is read.
-`BenchmarkFirstHost`, three runs each in turn on two cores of a busy machine. It times the protocol alone, with no sealing or sockets.
+`BenchmarkFirstHost`, three runs each on two cores of a busy machine; those of the final code came later than the old code's. It times the protocol alone, with no sealing or sockets.
 
 | Hosts | At rest, of a core: before | after | For a step: before | after |
 | --- | --- | --- | --- | --- |
-| 64 | 0.9 to 1.3% | 0.2 to 0.4% | 6 to 7 ms | 2 to 4 ms |
-| 256 | 6 to 10% | 1.1 to 1.2% | 38 to 57 ms | 7 to 9 ms |
-| 1,400 | 208 to 215% | 3.2 to 6.6% | 1.2 to 1.4 s | 28 to 58 ms |
+| 64 | 0.9 to 1.3% | 0.3 to 0.5% | 6 to 7 ms | 2 to 3 ms |
+| 256 | 6 to 10% | 1.2 to 1.9% | 38 to 57 ms | 7 to 12 ms |
+| 1,400 | 208 to 215% | 5.3 to 8.3% | 1.2 to 1.4 s | 33 to 45 ms |
+
+With no Tick at all for such notices it took 3 to 7%, but a site's own notices came less evenly. `TestAJobIsRevivedFromAHostThatHasVotedWhoseFirstHostStaysAway` then failed in seven worlds of twelve.
+It needs a process to be heard within half a second of its start, and fails in three of twelve both before and after all this.
 
 ## Losing several sites at once
 

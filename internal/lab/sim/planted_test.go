@@ -42,13 +42,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.StaleInput:       "committed a wrong result at .* among",
 		plant.EarlyVote:        "voted before it had caught up",
 		plant.LostJob:          "the job was lost with no cause",
+		plant.NoReports:        "the job was lost",
 		plant.FalseSilence:     "left out with no cause",
 		plant.LostUnvoted:      "was lost with no cause",
 		plant.LostByOneDisk:    "was lost with no cause",
 		plant.ForgottenCause:   "for no reason.*forgotten",
 		plant.GraceHang:        "no step commits while site . is away",
 		plant.ShortGrace:       "left out with no cause",
-		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late",
+		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late|was silent for only",
 		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
 		plant.BarePriorities:   "less than a share",
 		plant.BusyStalls:       "less than a share: .*background true",
@@ -114,7 +115,11 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestAFixedJobWaitsBesideOneEmptyDisk", "TestAnElasticJobWaitsBesideOneEmptyDisk"}
 	case plant.ForgottenCause:
 		return []string{"TestSeeds", "TestElasticSeeds"}
-	case plant.ShortGrace, plant.LateFetch:
+	case plant.NoReports:
+		return []string{"TestReserveSeeds"}
+	case plant.LateFetch:
+		return []string{"TestGraceSeeds", "TestSilenceSeeds"}
+	case plant.ShortGrace:
 		return []string{"TestGraceSeeds"}
 	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
 		return []string{"TestShareSeeds"}

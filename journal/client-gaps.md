@@ -50,6 +50,7 @@ That can always be met under DDP, and under FSDP2 if hosts are alike. The state 
 | **Join with one's own, and ask the other first hosts meanwhile** (`bids.go`) | Chosen. Equal sites wait for nothing. The deal is among the job's settings, so a race can only refuse |
 
 Two races were found, both of a host that gave up before its first host had heard, or after that had gone. So a refusal is now doubted for 2 s, or 10 s among unequal sites, and wrong settings take that much longer to report.
+That made a third: a host that tried again after the others had given up waited for them. Its refusal now stands after 10 s, unless it knows of unequal sites.
 
 Not built: other numbers of FSDP2 shards at each site, which needs every parameter cut anew; and a later site that is larger than every founder.
 While a join waits, each host asks its first host once a second for lists as long as the site's ranks. That has been run only with two hosts a site.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -112,13 +113,21 @@ func (p *poll) ask(ctx context.Context, changed func()) {
 	})
 }
 
-// joinWith tries the deal that is chosen, until the choice changes.
-func (p *poll) joinWith(ctx context.Context, endpoint *braid.Endpoint, cfg braid.JobConfig) (err error) {
+// joinWith tries the deal that is chosen, until the choice changes. If the last try's refusal cannot be put down to
+// unequal sites, it stands: those that caused it may have given up, and would be waited for in vain.
+func (p *poll) joinWith(ctx context.Context, endpoint *braid.Endpoint, cfg braid.JobConfig, refusal error) (err error) {
 	j := p.job
 	if err := j.takeDeal(j.bid.Load().Chosen, &cfg); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
+	var stands atomic.Bool
+	defer time.AfterFunc(haggleTime, func() {
+		if refusal != nil && !j.bid.Load().Unequal {
+			stands.Store(true)
+			stop()
+		}
+	}).Stop()
 	var asking sync.WaitGroup
 	asking.Go(func() {
 		for wait := soonestPoll; ctx.Err() == nil; wait = min(2*wait, latestPoll) {
@@ -133,6 +142,8 @@ func (p *poll) joinWith(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 		own := *j.bid.Load()
 		own.Chosen = j.deal
 		j.bid.Store(&own)
+	} else if stands.Load() {
+		return refusal
 	}
 	return err
 }
@@ -152,9 +163,10 @@ func (j *job) joinDealt(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 	}
 	offer, p := offerOf(own), j.newPoll(cfg.Hosts)
 	j.bid.Store(&bid{Teams: teams, Offer: offer, Chosen: offer})
+	var refusal error
 	for refusals := time.Duration(0); ; {
-		err := p.joinWith(ctx, endpoint, cfg)
-		if err == nil || ctx.Err() != nil {
+		err := p.joinWith(ctx, endpoint, cfg, refusal)
+		if err == nil || err == refusal || ctx.Err() != nil {
 			return err
 		}
 		isRefused, began := errors.Is(err, braid.ErrSettings), time.Now()
@@ -167,9 +179,11 @@ func (j *job) joinDealt(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 		refusals += time.Since(began)
 		switch now := j.bid.Load(); {
 		case !slices.Equal(now.Chosen, j.deal):
-			refusals = 0
+			refusals, refusal = 0, nil
 		case !isRefused, refusals > haggleTime, refusals > bidTime && !now.Unequal:
 			return err
+		default:
+			refusal = err
 		}
 	}
 }

@@ -22,6 +22,9 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
 - [one-rate.md](one-rate.md): a link has one rate, decided by its site's lead, and padding has one budget
 - [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
+- [hauls.md](hauls.md): finding the long haul that two metros' links share, and using one of them
+- [prices.md](prices.md): the cheapest plan within a slowdown
+- [shares.md](shares.md): overlapping jobs' detours, and a design for weights
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
@@ -44,6 +47,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
 - [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
+- [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
+- [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
@@ -61,6 +66,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 
 **Agreeing**
 - [commit.md](commit.md): one decree of Paxos for each step, with no disk
+- [fast-commit.md](fast-commit.md): why the commit keeps two delays; two relays, a tally, and batches of notices
 - [views.md](views.md): one way to change a view: a decree on a panel of relays
 - [names.md](names.md): one run for each name: claims, fences, and a check in every step
 - [lone-disk.md](lone-disk.md): no single bad disk brings a run back
@@ -150,3 +156,4 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions
+- [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit

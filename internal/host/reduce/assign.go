@@ -14,12 +14,13 @@ const (
 	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
 	// starve all the others; more commits slices to a plan that will be out of date.
 	lookahead = 300 * time.Millisecond
-	// A large step begins with firstWindow of that, and then takes openTime to reach the whole: see slowStart.
+	// A large step begins with firstWindow of that. Where hosts are the limit it then takes openTime to reach the whole: see slowStart.
 	firstWindow = 0.3
-	openTime    = 100 * time.Millisecond
-	// Where hosts are the limit it is for at most hostsAhead times their pace, since chunks then queue at every hop.
+	openTime    = time.Second
+	// There it is for at most hostsAhead times their pace, since chunks then queue at every hop, or stragglerAhead times, if they do so only at the slowest.
 	// It is never under firstWindow of the whole, or a host that was measured while it stalled could not show that it had recovered.
-	hostsAhead = 3
+	hostsAhead     = 3
+	stragglerAhead = 1.5
 	// After calmAfter such steps in which no host lagged, there is no slow start.
 	calmAfter = 4
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
@@ -111,11 +112,11 @@ func (a *Attempt) assign(now time.Time) {
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
-		if c := a.column(now, a.waiting[0].name.Group); c.limited != 0 {
-			pace = min(pace, max(hostsAhead*c.pace, firstWindow*pace))
+		c := a.column(now, a.waiting[0].name.Group)
+		if c.limited != 0 {
+			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds()
-		onLinks *= a.slowStart(now, onLinks, latency)
+		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -142,22 +143,36 @@ func (a *Attempt) assign(now time.Time) {
 	}
 }
 
+// ahead returns how many times its pace a column's window is for.
+func (c *column) ahead() float64 {
+	if c.straggles {
+		return stragglerAhead
+	}
+	return hostsAhead
+}
+
 // slowStart returns the part of its window that a leader may use. The whole is over half of a usual step, and sums cannot be called
-// back. So it gives out only enough to fill the links, until a host that has become slow has had time to find that and say so.
-// That costs about 2% of a step, so it is done only in a job's first large one, and for a while after any host has lagged.
-func (a *Attempt) slowStart(now time.Time, window float64, latency time.Duration) float64 {
+// back. So it gives out only enough to fill the links, until every member has said how it is doing. One that is slow is also slow to say so.
+// If hosts are then the limit it goes on by degrees, since first measures are rough, and a host that has had little to do has yet to find its own.
+// That is done in a job's first large step, and for a while after any host has lagged.
+func (a *Attempt) slowStart(now time.Time, hostsBind bool, latency time.Duration) float64 {
+	j, o := a.job, a.waiting[0]
 	if a.surged.IsZero() {
-		if len(a.job.sites) <= 2 || a.job.calmSteps >= calmAfter || float64(a.job.travelling(a.missing)) <= firstWindow*window {
+		if len(j.sites) <= 2 || j.calmSteps >= calmAfter || a.endsWithin(2*trialWork) || o.spec.Kind != AllReduce {
 			return 1
 		}
 		a.surged = now
 	}
-	opened := (now.Sub(a.surged) - leastSpan - latency/2).Seconds() / openTime.Seconds()
-	if opened >= 1 {
+	since := now.Sub(a.surged)
+	a.opened = a.opened || a.allTried(o.name.Group) || since >= latency+lookahead
+	if a.opened && (!hostsBind || since >= openTime) {
 		return 1
 	}
-	a.job.host.sender.TickBy(now.Add(meterEvery))
-	return firstWindow + (1-firstWindow)*max(opened, 0)
+	j.host.sender.TickBy(now.Add(meterEvery))
+	if !a.opened {
+		return firstWindow
+	}
+	return firstWindow + (1-firstWindow)*since.Seconds()/openTime.Seconds()
 }
 
 // deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at
@@ -196,7 +211,7 @@ func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
 	m := o.message(kind, slice)
 	m.Body = body
 	for rank := 1; rank < len(o.attempt.job.sites); rank++ {
-		o.attempt.send(now, rank, m, transport.Message{Class: wire.Control})
+		o.attempt.notify(now, rank, m)
 	}
 }
 
@@ -243,7 +258,7 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
-			return j.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
+			return o.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how

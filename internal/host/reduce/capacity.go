@@ -13,10 +13,15 @@ import (
 
 // A host that has met its limit (meter.go) tells the members of its groups; the table would bring that later.
 // Those that have met none answer with a little more than they have carried, so that their shares grow until they do.
+// In a large step each tells its leaders at least that it has kept up with the first chunks: see slowStart.
 
 const (
 	// retell is the change in a capacity that is worth a message.
 	retell = 1.04
+	// It takes two samples to see a queue, so a host says nothing of a step until trialTime after its first chunk.
+	trialTime = 3 * meterEvery / 2
+	// Nor does it of a step that takes the links less than trialWork. A leader waits only in one of twice that, since they reckon it apart.
+	trialWork = 100 * time.Millisecond
 	// capacityLife is how long one is believed. A host says it again in each step.
 	capacityLife = time.Minute
 	// Where one host is a group's limit, the others are given only headroom of their capacities. A first measure may be that far out.
@@ -27,10 +32,11 @@ const (
 
 // capacity is what a host has last said of its own.
 type capacity struct {
-	rate         float64
-	limited      bool // or else it can carry at least that
-	view, serial uint64
-	heard        time.Time
+	rate               float64
+	limited            bool // or else it can carry at least that
+	tried              bool // it has kept up with the beginning of that step
+	view, step, serial uint64
+	heard              time.Time
 }
 
 // telling is what an attempt has said of its host's capacity, and to whom.
@@ -42,15 +48,18 @@ type telling struct {
 
 // behind reports whether chunks are waiting for this host: for its workers, at its ports, or at its relays.
 // Relays that are full make the last two wait as well. That is for the plan to mend, and only a far longer wait than theirs counts.
-func (h *Host) behind(now time.Time) (behind, byRelays bool) {
-	if h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait {
+func (h *Host) behind(now time.Time, ports access.Sample, missing int) (behind, byRelays bool) {
+	if ports.Reading > 0 || (h.tasks.arrived.Len() > 0 && now.Sub((*h.tasks.arrived.At(0)).made) >= access.NotableWait) {
 		return true, false
 	}
 	self, notable := h.sender.Self(), access.NotableWait
 	for _, relay := range h.access.Table[self.Site].Loads {
 		notable = max(notable, queuesAhead*relay.Queue)
 	}
-	wait := max(h.access.Backlog(), h.access.Table.Lag(self).Wait)
+	wait := ports.Sending
+	if float64(missing) >= h.meter.capacity*meterSpan.Seconds()/2 { // or the table may still show a wait when the last chunks have passed
+		wait = max(wait, h.access.Table.Lag(self).Wait)
+	}
 	return wait >= notable, wait > 0 && wait < notable
 }
 
@@ -66,11 +75,14 @@ func (a *Attempt) followCapacity(now time.Time) {
 		return
 	}
 	if now.Sub(m.sampled) >= meterEvery {
-		behind, byRelays := j.host.behind(now)
+		ports := j.host.access.Sample(now)
+		behind, byRelays := j.host.behind(now, ports, j.travelling(a.missing))
 		if byRelays { // which shows in the table only after the wait does
 			m.doubt()
 		}
-		m.sample(now, j.host.access.TakeCarried(), behind)
+		m.alone = j.fewLimited(now)
+		m.sample(now, ports.Carried, behind)
+		a.tried = a.tried || a.keepsUp(now, ports)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}
@@ -80,15 +92,33 @@ func (a *Attempt) followCapacity(now time.Time) {
 		j.limitSeen = now
 		a.tell(now, capacity{rate: m.capacity, limited: true})
 	case now.Sub(j.limitSeen) < capacityLife:
-		a.tell(now, capacity{rate: m.peak * jump})
+		a.tell(now, capacity{rate: m.peak * jump, tried: a.tried})
+	case a.tried:
+		a.tell(now, capacity{tried: true})
 	}
+}
+
+// fewLimited reports whether under a third of the other members of this host's groups have met their limits.
+func (j *Job) fewLimited(now time.Time) bool {
+	limited := 0
+	for h, known := range j.capacities {
+		if known.limited && now.Sub(known.heard) < capacityLife && h != j.host.sender.Self() {
+			limited++
+		}
+	}
+	return 3*limited < max(len(j.capacities), len(j.sites))-1
+}
+
+// keepsUp reports whether this host has been sending the first chunks of a large step, and has no more waiting than it has just carried.
+func (a *Attempt) keepsUp(now time.Time, ports access.Sample) bool {
+	return !a.firstSent.IsZero() && now.Sub(a.firstSent) >= trialTime && ports.Waiting <= ports.Carried+wire.ChunkSize && !a.endsWithin(trialWork)
 }
 
 // tell sends this host's capacity to the members of the attempt's groups, unless they have much the same from it.
 func (a *Attempt) tell(now time.Time, own capacity) {
 	j, t, self := a.job, &a.told, a.job.host.sender.Self()
-	if t.hosts == nil || own.limited != t.limited || own.rate > t.rate*retell || own.rate < t.rate/retell {
-		own.serial, own.heard = j.capacities[self].serial+1, now
+	if t.hosts == nil || own.limited != t.limited || own.tried != t.tried || own.rate > t.rate*retell || own.rate < t.rate/retell {
+		own.view, own.step, own.serial, own.heard = a.view, a.step, j.capacities[self].serial+1, now
 		j.capacities[self], *t = own, telling{capacity: own, hosts: map[mesh.Host]bool{}}
 	}
 	for ; t.ops < len(a.ops); t.ops++ {
@@ -97,10 +127,10 @@ func (a *Attempt) tell(now time.Time, own capacity) {
 			continue
 		}
 		for rank := range j.sites {
-			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && !t.hosts[h] {
+			if h := j.placement.Host(o.name.Group, rank); rank != j.rank && (rank == 0 || t.rate > 0) && !t.hosts[h] {
 				t.hosts[h] = true
 				m := o.message(kindCapacity, 0)
-				m.Body = wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited)
+				m.Body = wire.AppendBool(wire.AppendBool(wire.AppendNumbers(nil, t.serial, uint64(t.rate)), t.limited), t.tried)
 				a.send(now, rank, m, transport.Message{Class: wire.Control})
 			}
 		}
@@ -110,7 +140,7 @@ func (a *Attempt) tell(now time.Time, own capacity) {
 // hearCapacity reports whether a message is sound. It takes it whether or not its operation has begun here.
 func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	r := wire.NewReader(m.Body)
-	said := capacity{view: m.View, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), heard: now}
+	said := capacity{view: m.View, step: m.Step, serial: r.Number(math.MaxInt64), rate: float64(r.Number(math.MaxInt64)), limited: r.Bool(), tried: r.Bool(), heard: now}
 	if r.Err() != nil {
 		return false
 	}
@@ -119,6 +149,18 @@ func (j *Job) hearCapacity(now time.Time, from mesh.Host, m *Message) bool {
 	}
 	if said.limited {
 		j.limitSeen = now
+	}
+	return true
+}
+
+// allTried reports whether every host of a group has said how it is doing in this attempt, or is known to have met its limit.
+func (a *Attempt) allTried(group uint32) bool {
+	j := a.job
+	for rank := range j.sites {
+		known := j.capacities[j.placement.Host(group, rank)]
+		if tried := known.tried && known.view == a.view && known.step == a.step; !tried && !known.limited {
+			return false
+		}
 	}
 	return true
 }
@@ -134,7 +176,7 @@ type column struct {
 	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
 	pace      float64                // and with theirs
 	straggles bool                   // the slowest sets the pace, and the rest have time to spare
-	lending                          // see adders.go
+	leafBound bool                   // it would straggle if no sibling lent anything, so that adders cannot speed it
 }
 
 func (a *Attempt) column(now time.Time, group uint32) column {

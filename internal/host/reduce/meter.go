@@ -18,7 +18,7 @@ const (
 	meterSpan  = 600 * time.Millisecond
 	leastSpan  = 60 * time.Millisecond
 	leastBytes = 2 * wire.ChunkSize
-	// queueLead is how long a host has been full by the time that its queue is noticed.
+	// queueLead is how long a host may have been full by the time that its queue is noticed.
 	queueLead = 100 * time.Millisecond
 	// Until it has been behind for settleTime, a rate may be low only because chunks are still on their way.
 	settleTime = 400 * time.Millisecond
@@ -77,7 +77,9 @@ type meter struct {
 	measured float64       // what that was when the host was last behind
 	peak     float64       // the most that it has carried since it last had a limit
 	age      time.Duration // for which it has been behind at about that rate
+	alone    bool          // few of its peers have met their limits
 	sampled  time.Time
+	waited   time.Time // when it was last behind
 	behind   time.Time // since when; zero if it is not
 }
 
@@ -96,10 +98,21 @@ func (m *meter) sample(now time.Time, left int, behind bool) {
 	}
 	elapsed = min(elapsed, settleTime)
 	if behind {
-		m.measure(now, elapsed)
+		m.waited = now
+		m.measure(now, elapsed, float64(left)/elapsed.Seconds())
 	} else {
 		m.grow(now, elapsed)
 	}
+}
+
+// rate returns what the host has carried each way. A card has its capacity for each, but processors have one for both, so their host can send twice that
+// until chunks come to it. It cannot tell which binds. It takes the lower figure if others can do its work, since that is then the cheaper mistake.
+func (m *meter) rate(from time.Time) float64 {
+	in, out := m.in.rate(from), m.out.rate(from)
+	if m.alone {
+		return (in + out) / 2
+	}
+	return max(in, out)
 }
 
 // doubt forgets a measure that has not settled.
@@ -109,13 +122,14 @@ func (m *meter) doubt() {
 	}
 }
 
-func (m *meter) measure(now time.Time, elapsed time.Duration) {
-	rate, settled := max(m.in.rate(m.behind), m.out.rate(m.behind)), now.Sub(m.behind) >= settleTime
+func (m *meter) measure(now time.Time, elapsed time.Duration, leaving float64) {
+	surely := m.behind.Add(queueLead - 3*meterEvery/2) // it may have been idle until the sample before
+	rate, settled := m.rate(surely), now.Sub(m.behind) >= settleTime
 	switch {
 	case rate == 0 && m.capacity == 0: // a first word, since a leader is giving out work meanwhile
 		in, _ := m.in.since(m.behind)
 		out, _ := m.out.since(m.behind)
-		m.measured = float64(max(in, out)+wire.ChunkSize) / now.Sub(m.behind).Seconds()
+		m.measured = max(float64(max(in, out)+wire.ChunkSize)/now.Sub(m.behind).Seconds(), leaving)
 	case rate == 0:
 		return
 	case m.age < settleTime:
@@ -128,12 +142,20 @@ func (m *meter) measure(now time.Time, elapsed time.Duration) {
 	case min(m.capacity, rate) >= m.measured*jump: // it has recovered, and is behind at its new rate
 		return
 	}
+	if m.age < settleTime { // a stall in mid-step looks the same, and must not undo what the host has just carried
+		m.measured = max(m.measured, m.rate(now.Add(-meterSpan)))
+	}
 	m.capacity = m.measured
 }
 
 func (m *meter) grow(now time.Time, elapsed time.Duration) {
 	from := now.Add(-meterSpan / 2)
-	switch rate := max(m.in.rate(from), m.out.rate(from)); {
+	rate := m.rate(from)
+	// A stall looks like a limit at first. But a host may also have caught up only because its leader has held work back.
+	if calm := now.Sub(m.waited); calm >= meterSpan || (calm >= queueLead && rate > m.capacity*jump) {
+		m.doubt()
+	}
+	switch {
 	case rate == 0:
 	case m.capacity == 0:
 		m.peak = max(m.peak, rate)
@@ -141,9 +163,6 @@ func (m *meter) grow(now time.Time, elapsed time.Duration) {
 		m.capacity = rate
 	default:
 		m.capacity *= math.Exp2(elapsed.Seconds() / doublingTime.Seconds())
-	}
-	if m.capacity > 0 && m.age == 0 { // nothing has borne out its first word
-		m.capacity, m.measured = 0, 0
 	}
 	if m.capacity > mostGrowth*m.measured {
 		m.capacity, m.measured, m.age, m.peak = 0, 0, 0, m.capacity/jump

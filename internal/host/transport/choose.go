@@ -164,8 +164,13 @@ func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.
 		}
 	}
 	latest := quickest.Delay + ways.Seconds(t.waiting(r.To, q)/rate)
+	usable := func(p *ways.Path) bool { return p == quickest || (p.Delay <= latest && !p.Jammed() && p != avoid) }
 	for _, p := range planned {
-		if (p != quickest && (p.Delay > latest || p.Jammed() || p == avoid)) || (best != nil && p.Pass >= best.Pass) {
+		// A path that costs money takes only its part, and not what a cheaper one has no room for just now.
+		cheaperIsBehind := func(other *ways.Path) bool {
+			return other.Price < p.Price && other.Pass < p.Pass && usable(other) && !other.Jammed()
+		}
+		if !usable(p) || (best != nil && p.Pass >= best.Pass) || (p.Price > 0 && slices.ContainsFunc(planned, cheaperIsBehind)) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {
@@ -203,7 +208,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
 	for _, p := range r.Detours {
-		if p.Tied || (choosy && p.Capacity < r.Shortest.Capacity) { // the second would take more of a narrower link's time than it saved
+		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
+			continue
+		}
+		if choosy && p.Capacity < r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
 			continue
 		}
 		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {

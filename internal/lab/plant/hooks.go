@@ -32,6 +32,10 @@ var hooks = []hook{
 		}
 		`},
 	{file: "host/transport/queue.go", at: "if l.overtaking > mostOvertaking*l.first.size", after: " && !plant.On(plant.BarePriorities)"},
+	{file: "relay/lane/rate/trial.go", at: "switch rise := met - before; {", before: `if plant.On(plant.FalseTie) {
+			met = made
+		}
+		`},
 	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
 	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
@@ -61,6 +65,7 @@ var hooks = []hook{
 		}
 		if `},
 	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
+	{file: "host/collective/batch.go", at: "case some[transport.Deferred]", after: " && !plant.On(plant.LostNotice)"},
 	{file: "host/commit/notes.go", at: "return !lacking", after: " || plant.On(plant.NoCheck)"},
 	{file: "proto/panel/anchor.go", at: "len(marks) != 16", after: " || plant.On(plant.NoAnchor)"},
 	{file: "proto/panel/anchor.go", at: "mark == latest", after: " || plant.On(plant.AnyDisk)"},

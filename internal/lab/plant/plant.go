@@ -51,6 +51,9 @@ const (
 	NoCheck      Bug = "no-check"      // a site votes and commits before its relays have said that the run is open
 	YoungerStops Bug = "younger-stops" // when a replaced process speaks, its successor is dismissed
 
+	// LostNotice acknowledges a batch though one of its notices has been deferred.
+	LostNotice Bug = "lost-notice"
+
 	// Where a cluster has one relay.
 	NoAnchor    Bug = "no-anchor"    // no life follows another, so any restart loses the jobs
 	AnyDisk     Bug = "any-disk"     // a life follows the last, whatever its disk's mark
@@ -62,6 +65,7 @@ const (
 	// The check of the sum must abort the step for each of these.
 	AdderRepeats   Bug = "adder-repeats"    // DoubleAdd, with that check on
 	AdderBitFlip   Bug = "adder-bit-flip"   // an adder gets one exponent wrong
+	FalseTie       Bug = "false-tie"        // a link is tied to any other whose flood it has listened for
 	AdderSwaps     Bug = "adder-swaps"      // an adder swaps two elements, which no linear sum of their lane can see
 	TermNudge      Bug = "term-nudge"       // TermBitFlip, by less than rounding could explain
 	TermBitFlip    Bug = "term-bit-flip"    // a partial sum changes in memory, after its hash was verified

@@ -25,6 +25,7 @@ var (
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
+	scenarioWhom  = flag.String("stalled", "relays,firsts,hosts", "which nodes -stall pauses: relays, sites' first hosts, and their other hosts")
 	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
 	scenarioShape = flag.Duration("shaper", 0, "give each relay a queue of its own, and deal them shares of the link this often")
 	scenarioOmits = flag.String("without", "", "sites that the job leaves out, with commas between")
@@ -141,6 +142,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
 	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
 	s.addUplinks(sc)
+	s.addPrices(sc)
 	if *scenarioShape > 0 {
 		s.shape(*scenarioShape)
 	}
@@ -169,7 +171,13 @@ func (m measurement) run(t *testing.T) (got figures) {
 	}
 	if *scenarioStall > 0 {
 		for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole)) {
-			s.stall(p.machine, *scenarioStall)
+			kind := "relays"
+			if p.role == hostRole {
+				kind = [...]string{"firsts", "hosts"}[min(p.id, 1)]
+			}
+			if strings.Contains(*scenarioWhom, kind) {
+				s.stall(p.machine, *scenarioStall)
+			}
 		}
 	}
 	traceZero = s.now
@@ -193,6 +201,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 			tenant.count(sc, -1, clock(s.now))
 		}
 		var took time.Duration
+		spent := s.spent()
 		if sc.Job.Bytes > 0 {
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
 		} else {
@@ -201,6 +210,10 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
+		}
+		if sc.Priced() {
+			planned := floor.Step{StartS: start, BeganS: beganS, Members: sc.Members().Sites, Shrink: shrink}
+			t.Logf("step %d costs %.3f times the least", step, (s.spent()-spent)/floor.Cost(sc, floor.Planned{Step: planned, Time: floor.Least(sc, planned)}, sc.MaxSlowdown))
 		}
 		got.sync += took.Seconds() / float64(m.steps)
 		got.least += leastS / float64(m.steps)
@@ -372,6 +385,15 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 		out, in := &link{linkSpec: spec}, &link{linkSpec: spec}
 		for far := range sc.Sites {
 			s.links[site][far].uplink, s.links[far][site].downlink = out, in
+		}
+	}
+}
+
+func (s *script) addPrices(sc *scenario.Scenario) {
+	for _, l := range sc.Links {
+		if from, to := ends(sc, l.From, l.To); l.CostPerGB > 0 {
+			s.policies[from] = mesh.Pad(s.policies[from], len(sc.Sites))
+			s.policies[from][to] = mesh.Policy{Price: l.CostPerGB, Slowdown: sc.MaxSlowdown}
 		}
 	}
 }

@@ -70,7 +70,7 @@ To keep the partial sum and compute only the lost shares would save most of one 
 
 ## Lines
 
-The aim was under 13,500, from 14,682. This work added about 550, and a search for what running once had made needless found almost nothing: a scan for unused names, and a reading of all but the connection and the NumPy step.
+The aim was under 13,500, from 14,682. This work added about 590, and a search for what running once had made needless found almost nothing: a scan for unused names, and a reading of about three quarters of it.
 What is large is documented, and would have to be withdrawn:
 
 | Feature | Lines, about |

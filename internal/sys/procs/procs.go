@@ -49,6 +49,7 @@ func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound, keepFor) }
 func followInRounds(ctx context.Context, round time.Duration, keepFor int) {
 	naps := &napper{longest: round, wake: drive.NewSignal()}
 	defer drive.Go(ctx, naps.run)()
+	defer drive.Go(ctx, keepPagesJoined)()
 	follow(ctx, naps, keepFor)
 }
 

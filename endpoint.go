@@ -232,12 +232,12 @@ func (e *Endpoint) takeBurst(relay uint8, behind bool) {
 	frames := e.bursts[relay]
 	var turn workers.Turn
 	e.writers.Hold()
-	e.driver.Do(func(now time.Time) {
+	e.driver.Run(drive.NewErrand(func(now time.Time) {
 		for _, f := range frames {
 			e.core.FromRelay(now, relay, f)
 		}
 		turn = e.workers.Turn(behind)
-	})
+	}))
 	e.writers.Release(behind)
 	clear(frames)
 	e.bursts[relay] = frames[:0]

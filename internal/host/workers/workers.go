@@ -17,6 +17,7 @@ package workers
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -79,7 +80,7 @@ func Processors() int { return min(runtime.GOMAXPROCS(0), most) }
 // Dispatch wakes as many workers as the waiting tasks deserve. It needs the driver locked.
 func (p *Pool) Dispatch() {
 	waiting, _ := p.engine.Tasks()
-	for waiting > p.awake*tasksEach && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
+	for waiting > p.awake*max(tasksEach, largestBatch) && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
 		p.hire().wake.Raise()
 	}
 }
@@ -112,7 +113,7 @@ func (p *Pool) Turn(behind bool) Turn {
 func (t Turn) Take() {
 	if t.worker != nil {
 		t.worker.run()
-		t.pool.exchange(t.worker, 0)
+		t.pool.exchange(t.pool.newExchange(t.worker, false))
 	}
 	if t.relief != nil {
 		<-t.relief
@@ -138,14 +139,15 @@ func (p *Pool) Stop() {
 }
 
 func (p *Pool) work(w *worker) {
+	x := p.newExchange(w, true)
 	for {
 		select {
 		case <-w.wake:
 		case <-p.stop:
 			return
 		}
-		for p.exchange(w, batch) {
-			if len(w.tasks) == batch {
+		for p.exchange(x) {
+			if len(w.tasks) >= batch {
 				// On a host with one processor, what has just been sent would otherwise wait 10 ms to be written.
 				runtime.Gosched()
 			}
@@ -169,26 +171,43 @@ func (p *Pool) take(w *worker, n int) {
 	}
 }
 
-// exchange finishes a worker's tasks, and gives it up to so many others. If it gets none, it is idle again, and no longer the caller's.
-func (p *Pool) exchange(w *worker, next int) (more bool) {
+// exchange finishes a worker's tasks, and gives it others if it is to go on. If it gets none, it is idle again, and no longer the caller's.
+func (p *Pool) exchange(x *exchange) (more bool) {
 	p.writers.Hold()
 	defer p.writers.Release(false)
-	now := p.driver.Lock()
-	defer p.driver.Unlock()
-	for _, t := range w.tasks {
-		p.engine.FinishTask(now, t)
-	}
-	w.tasks = w.tasks[:0]
-	waiting, _ := p.engine.Tasks()
-	p.take(w, min(waiting, next))
-	if len(w.tasks) == 0 {
-		p.idle = append(p.idle, w)
-		p.awake--
-	}
-	_, arrived := p.engine.Tasks()
-	if p.relieve != nil && arrived <= crowded/2 {
-		close(p.relieve)
-		p.relieve = nil
-	}
-	return len(w.tasks) > 0
+	p.driver.Run(x.errand)
+	return x.more
 }
+
+// exchange belongs to one goroutine.
+type exchange struct {
+	errand *drive.Errand
+	more   bool
+}
+
+func (p *Pool) newExchange(w *worker, goOn bool) *exchange {
+	x := new(exchange)
+	x.errand = drive.NewErrand(func(now time.Time) {
+		for _, t := range w.tasks {
+			p.engine.FinishTask(now, t)
+		}
+		w.tasks = w.tasks[:0]
+		waiting, _ := p.engine.Tasks()
+		if goOn {
+			p.take(w, min(waiting, max(batch, min(waiting/p.awake, largestBatch))))
+		}
+		x.more = len(w.tasks) > 0
+		if !x.more {
+			p.idle = append(p.idle, w)
+			p.awake--
+		}
+		_, arrived := p.engine.Tasks()
+		if p.relieve != nil && arrived <= crowded/2 {
+			close(p.relieve)
+			p.relieve = nil
+		}
+	})
+	return x
+}
+
+const largestBatch = 16

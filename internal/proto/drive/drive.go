@@ -21,6 +21,7 @@ type Driver struct {
 	machine Machine
 	flush   func(now time.Time)
 	ticking sync.WaitGroup
+	errands errands
 
 	mu      sync.Mutex
 	now     time.Time

@@ -230,15 +230,16 @@ func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
 // takeBurst acts on what a relay has sent, in one turn of the lock. It returns late if the workers have fallen behind.
 func (e *Endpoint) takeBurst(relay uint8, behind bool) {
 	frames := e.bursts[relay]
-	var turn workers.Turn
-	e.writers.Hold()
-	e.driver.Run(drive.NewErrand(func(now time.Time) {
+	turn := func() workers.Turn {
+		e.writers.Hold()
+		defer e.writers.Release(behind)
+		now := workers.Lock(e.driver)
+		defer e.driver.Unlock()
 		for _, f := range frames {
 			e.core.FromRelay(now, relay, f)
 		}
-		turn = e.workers.Turn(behind)
-	}))
-	e.writers.Release(behind)
+		return e.workers.Turn(behind)
+	}()
 	clear(frames)
 	e.bursts[relay] = frames[:0]
 	turn.Take()

@@ -15,9 +15,9 @@
 package workers
 
 import (
+	"time"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -31,6 +31,9 @@ const (
 	batch = 4
 	// Another worker is woken for every tasksEach tasks that wait. Waking a thread costs as much as a task.
 	tasksEach = 2 * batch
+	// From manyProcessors the lock is the limit. So a worker takes up to largeBatch tasks, another is woken only for as many, and nobody sleeps for the lock.
+	manyProcessors = 3
+	largeBatch     = 16
 	// With crowded chunks waiting (32 MB) the endpoint stops reading, until half have been
 	// done. They have been acknowledged, so nothing else would hold their senders back.
 	crowded = 512
@@ -80,9 +83,23 @@ func Processors() int { return min(runtime.GOMAXPROCS(0), most) }
 // Dispatch wakes as many workers as the waiting tasks deserve. It needs the driver locked.
 func (p *Pool) Dispatch() {
 	waiting, _ := p.engine.Tasks()
-	for waiting > p.awake*max(tasksEach, largestBatch) && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
+	for waiting > p.awake*tasksEach && len(p.idle) > 0 && p.deserves(waiting) {
 		p.hire().wake.Raise()
 	}
+}
+
+// deserves reports whether another worker would help.
+func (p *Pool) deserves(waiting int) bool {
+	processors := Processors()
+	return p.awake < processors && (processors < manyProcessors || waiting > p.awake*largeBatch)
+}
+
+// Lock locks the driver for a reader or a worker.
+func Lock(d *drive.Driver) time.Time {
+	if Processors() >= manyProcessors {
+		return d.LockEagerly()
+	}
+	return d.Lock()
 }
 
 func (p *Pool) hire() *worker {
@@ -113,7 +130,7 @@ func (p *Pool) Turn(behind bool) Turn {
 func (t Turn) Take() {
 	if t.worker != nil {
 		t.worker.run()
-		t.pool.exchange(t.pool.newExchange(t.worker, false))
+		t.pool.exchange(t.worker, false)
 	}
 	if t.relief != nil {
 		<-t.relief
@@ -139,14 +156,13 @@ func (p *Pool) Stop() {
 }
 
 func (p *Pool) work(w *worker) {
-	x := p.newExchange(w, true)
 	for {
 		select {
 		case <-w.wake:
 		case <-p.stop:
 			return
 		}
-		for p.exchange(x) {
+		for p.exchange(w, true) {
 			if len(w.tasks) >= batch {
 				// On a host with one processor, what has just been sent would otherwise wait 10 ms to be written.
 				runtime.Gosched()
@@ -165,6 +181,14 @@ func (w *worker) run() {
 	}
 }
 
+func (p *Pool) nextBatch() int {
+	waiting, _ := p.engine.Tasks()
+	if share := waiting / p.awake; share > batch && Processors() >= manyProcessors {
+		return min(share, largeBatch)
+	}
+	return min(waiting, batch)
+}
+
 func (p *Pool) take(w *worker, n int) {
 	for range n {
 		w.tasks = append(w.tasks, p.engine.TakeTask())
@@ -172,42 +196,26 @@ func (p *Pool) take(w *worker, n int) {
 }
 
 // exchange finishes a worker's tasks, and gives it others if it is to go on. If it gets none, it is idle again, and no longer the caller's.
-func (p *Pool) exchange(x *exchange) (more bool) {
+func (p *Pool) exchange(w *worker, goOn bool) (more bool) {
 	p.writers.Hold()
 	defer p.writers.Release(false)
-	p.driver.Run(x.errand)
-	return x.more
+	now := Lock(p.driver)
+	defer p.driver.Unlock()
+	for _, t := range w.tasks {
+		p.engine.FinishTask(now, t)
+	}
+	w.tasks = w.tasks[:0]
+	if goOn {
+		p.take(w, p.nextBatch())
+	}
+	if len(w.tasks) == 0 {
+		p.idle = append(p.idle, w)
+		p.awake--
+	}
+	_, arrived := p.engine.Tasks()
+	if p.relieve != nil && arrived <= crowded/2 {
+		close(p.relieve)
+		p.relieve = nil
+	}
+	return len(w.tasks) > 0
 }
-
-// exchange belongs to one goroutine.
-type exchange struct {
-	errand *drive.Errand
-	more   bool
-}
-
-func (p *Pool) newExchange(w *worker, goOn bool) *exchange {
-	x := new(exchange)
-	x.errand = drive.NewErrand(func(now time.Time) {
-		for _, t := range w.tasks {
-			p.engine.FinishTask(now, t)
-		}
-		w.tasks = w.tasks[:0]
-		waiting, _ := p.engine.Tasks()
-		if goOn {
-			p.take(w, min(waiting, max(batch, min(waiting/p.awake, largestBatch))))
-		}
-		x.more = len(w.tasks) > 0
-		if !x.more {
-			p.idle = append(p.idle, w)
-			p.awake--
-		}
-		_, arrived := p.engine.Tasks()
-		if p.relieve != nil && arrived <= crowded/2 {
-			close(p.relieve)
-			p.relieve = nil
-		}
-	})
-	return x
-}
-
-const largestBatch = 16

@@ -21,7 +21,6 @@ type Driver struct {
 	machine Machine
 	flush   func(now time.Time)
 	ticking sync.WaitGroup
-	errands errands
 
 	mu      sync.Mutex
 	now     time.Time
@@ -43,6 +42,21 @@ func New(m Machine, flush func(now time.Time)) *Driver {
 // Lock takes the machine, and returns the time to give it.
 func (d *Driver) Lock() time.Time {
 	d.mu.Lock()
+	d.now = time.Now()
+	return d.now
+}
+
+// spinTime outlasts most turns of the lock.
+const spinTime = 100 * time.Microsecond
+
+// LockEagerly is Lock for goroutines that want it thousands of times a second, and have processors to spare. A mutex
+// lies idle while a sleeper is woken, which takes longer than a turn. So it would be full at half of its time.
+func (d *Driver) LockEagerly() time.Time {
+	for began := time.Now(); !d.mu.TryLock(); {
+		if time.Since(began) > spinTime {
+			return d.Lock()
+		}
+	}
 	d.now = time.Now()
 	return d.now
 }

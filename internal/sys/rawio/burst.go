@@ -6,6 +6,8 @@ const (
 	burstItems = 64
 	// A reader is behind once behindAfter bursts in a row have not emptied its socket.
 	behindAfter = 4
+	// Its bursts then end at behindBytes, so that it takes locks less often.
+	behindBytes = 3 * burstBytes
 )
 
 // Reader is a Socket, or what reads from one.
@@ -37,7 +39,7 @@ func (b *Bursts) Open() bool { return b.items > 0 }
 // Add notes an item that has been read and passed on.
 func (b *Bursts) Add(bytes int) {
 	b.items, b.bytes = b.items+1, b.bytes+bytes
-	if b.bytes >= burstBytes || b.items == burstItems {
+	if b.bytes >= behindBytes || (b.bytes >= burstBytes && b.unbroken < behindAfter) || b.items == burstItems {
 		b.unbroken++
 		b.End()
 	}

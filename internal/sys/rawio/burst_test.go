@@ -16,8 +16,11 @@ func TestAReaderIsBehindUntilItsSocketIsEmpty(t *testing.T) {
 	for range burstItems {
 		b.Add(1)
 	}
-	for range 2*behindAfter + 1 {
+	for range 2 * (behindAfter - 1) {
 		b.Add(burstBytes / 2)
+	}
+	for range 3 {
+		b.Add(behindBytes / 2)
 	}
 	r.pause()
 	b.Add(burstBytes)

@@ -15,9 +15,9 @@
 package workers
 
 import (
-	"time"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"

@@ -46,6 +46,7 @@ type Attempt struct {
 	sealed     bool
 	spoilt     bool // a check has failed here
 	lease      Lease
+	batches    batches
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
@@ -56,18 +57,23 @@ type Attempt struct {
 	large        bool   // it has had more than a tail
 	unreviewed   []finished
 	earlyReviews []earlyReview
-	reviewing    int  // tasks that read results
-	lagged       bool // some host of the job's sites has
+	reviewing    int       // tasks that read results
+	lagged       bool      // some host of the job's sites has
+	firstSent    time.Time // a chunk
+	tried        bool      // see keepsUp
 	told         telling
 	asking       asking
 	handing      handing
 
-	adding map[addedOp]*Op // if it is an adder's
+	// At an adder.
+	adding map[addedOp]*Op
+	tail   time.Time // see untilTail
 
 	// At a leader.
 	loads      loads
 	offered    loads     // the same, of the next step's openings
 	surged     time.Time // when it first had more to assign than its first window
+	opened     bool      // and it may since use the whole
 	waiting    []*Op     // with slices that have no trees yet
 	unready    []*Op     // that some member may not have begun
 	ring       []int     // its order, once chosen
@@ -129,6 +135,7 @@ func (a *Attempt) Advance(now time.Time) {
 	a.askSiblings(now)
 	a.assign(now)
 	a.review(now)
+	a.sendBatches(now)
 }
 
 // Done reports whether a sealed attempt holds all its results and has checked them, and then returns their digest.

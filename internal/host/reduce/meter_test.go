@@ -36,7 +36,10 @@ func TestAMeterFollowsItsHost(t *testing.T) {
 		{"a rest", 5 * time.Second, 0, 0, false, 0, 0},
 		{"a lag after its last chunk", 20 * ms, 0, 0, true, 0.5e6, 0.5e6},
 		{"the end of that", time.Second, 0, 0, false, 0, 0},
-		{"its first moment behind", 20 * ms, 0, 4e6, true, 2e6, 1.9e6},
+		{"a stall", 200 * ms, 1e6, 1e6, true, 1e6, 0.1e6},
+		{"its usual traffic again", 300 * ms, 3e6, 3e6, false, 0, 0},
+		{"another rest", 5 * time.Second, 0, 0, false, 0, 0},
+		{"its first moment behind", 20 * ms, 0, 4e6, true, 4e6, 0.1e6},
 		{"a tenth of a second behind", 80 * ms, 0, 4e6, true, 4e6, 0.1e6},
 		{"the busier way", 2 * time.Second, 4e6, 1e6, true, 4e6, 0.1e6},
 		{"a lag that outlasts the step", 100 * ms, 0, 0, true, 4e6, 0.1e6},
@@ -50,5 +53,22 @@ func TestAMeterFollowsItsHost(t *testing.T) {
 		if math.Abs(m.capacity-c.want) > c.allowed {
 			t.Fatalf("after %s its capacity is %.0f, not %.0f", c.name, m.capacity, c.want)
 		}
+	}
+}
+
+func TestAHostThatIsAloneInBeingSlowSharesItsCapacityBetweenBothWays(t *testing.T) {
+	m := metered{meter{alone: true}, time.Unix(1, 0)}
+	m.pass(time.Second, 0, 4e6, true)
+	if math.Abs(m.capacity-2e6) > 0.1e6 {
+		t.Errorf("before any chunk has come to it, its capacity is %.0f", m.capacity)
+	}
+}
+
+func TestAStallInMidStepLeavesMostOfWhatAHostHasCarried(t *testing.T) {
+	m := metered{now: time.Unix(1, 0)}
+	m.pass(time.Second, 9e6, 9e6, false)
+	m.pass(100*time.Millisecond, 1e6, 1e6, true)
+	if m.capacity < 7e6 {
+		t.Errorf("its capacity is %.0f", m.capacity)
 	}
 }

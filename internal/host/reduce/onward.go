@@ -21,6 +21,8 @@ const (
 	usualToll, idleToll = 0.6, 0.05
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
+	// dearToll is added where the edge costs more money than the planned one, so that it is taken only round a link that has collapsed.
+	dearToll = 2.0
 	// lastResort is the toll of an edge that only a member with no other way should take.
 	lastResort = 100
 )
@@ -40,6 +42,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 	if math.IsInf(toll, 1) {
 		spent = 0
 	}
+	_, priced := j.host.access.Table.Slowdown()
 	var arrival [mesh.MaxSites]float64
 	var parent, hop [mesh.MaxSites]int
 	for rank := range n {
@@ -57,6 +60,8 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			case planned:
 			case j.host.access.Table.Tied(j.sites[newest], j.sites[rank]): // its haul is planned on another link
 				at += lastResort
+			case priced && j.dearer(now, newest, rank, int(sl.trees.Spread[rank])):
+				at += toll + draining + dearToll
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:
@@ -94,6 +99,12 @@ func (j *Job) toll(sl *slice) float64 {
 	return usualToll
 }
 
+// dearer reports whether a result costs more to send to a rank from one holder than from its planned parent.
+func (j *Job) dearer(now time.Time, from, to, planned int) bool {
+	table := j.scheduler.Table(now)
+	return table.Price(j.sites[from], j.sites[to]) > table.Price(j.sites[planned], j.sites[to])
+}
+
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
 func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	table, a, b := j.scheduler.Table(now), j.sites[from], j.sites[to]
@@ -101,7 +112,7 @@ func (j *Job) crossing(now time.Time, ready float64, from, to int) float64 {
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
 	}
-	backlog := float64(table.Waiting(a, b)) / l.Capacity
+	backlog := float64(table[a].Work.To[b].Total()) / l.Capacity
 	if from == j.rank && table[a].Uplink.Out == 0 && !table.Tied(a, b) && backlog < usualToll && j.scheduler.PathsOf(now, a, b) == nil { // most of that is not ready, and this chunk is
 		backlog = j.host.sender.Wait(b).Seconds()
 	}

@@ -200,7 +200,7 @@ func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) b
 		r = c.next(c.inside+1, fits)
 		c.inside = slices.Index(c.relays, r)
 	}
-	return r, r != nil && (len(route) == 1 || r.queued(route[1], class) == 0)
+	return r, r != nil && !Full(r.port, class) && (len(route) == 1 || r.spent(route[1], class) == 0)
 }
 
 // Firsts returns every relay that could take a frame along a route, those that would be chosen sooner first.

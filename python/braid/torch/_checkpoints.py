@@ -1,0 +1,151 @@
+"""Distributed checkpoints where ranks have no disk in common.
+
+DCP has each rank write files of its own, and any rank may need any of them to load. So every disk must get them all.
+"""
+
+from __future__ import annotations
+
+import os
+import re
+import secrets
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import torch.distributed as dist
+
+from ..errors import BraidError
+
+T = TypeVar("T")
+File = tuple[int, str, int]  # the rank that has it, its name and its size
+
+_METADATA = ".metadata"  # which DCP writes last, so a checkpoint that has it is whole
+_HIDDEN = ".metadata.braid"
+_PIECE = 64 << 20
+
+
+class _Ranks:
+    """Those of a group, each with its own path to one checkpoint. One whose disk fails still makes every call, until check()."""
+
+    def __init__(self, folder: Path, group: Any) -> None:
+        self.folder, self._group, self.rank, self._failure = folder, group, dist.get_rank(group), ""
+
+    def gather(self, value: T) -> list[T]:
+        values = [value] * dist.get_world_size(self._group)
+        dist.all_gather_object(values, value, self._group)
+        return values
+
+    def broadcast(self, value: T, root: int) -> T:
+        """Calls on objects work on any backend."""
+        dist.broadcast_object_list(values := [value], group=self._group, group_src=root)
+        return values[0]
+
+    def on_disk(self, action: Callable[..., T], *arguments: Any) -> T | None:
+        try:
+            return None if self._failure else action(*arguments)
+        except OSError as error:
+            self._failure = f"rank {dist.get_rank()}: {error}"
+            return None
+
+    def check(self) -> None:
+        if failures := list(filter(None, self.gather(self._failure))):
+            raise BraidError(
+                f"the checkpoint {self.folder} could not be loaded, since its ranks have several disks and it cannot be copied "
+                f"to them all ({failures[0]}): mend that disk, or use a folder that all share"
+            )
+
+    def disks(self) -> list[int]:
+        """For each rank, the first that sees the same folder."""
+        firsts = [-1] * dist.get_world_size(self._group)
+        while -1 in firsts:
+            first, own, name = firsts.index(-1), firsts[self.rank], f".braid-{secrets.token_hex(8)}"
+            if self.rank == first:
+                self.on_disk(lambda: self.folder.mkdir(parents=True, exist_ok=True))
+                self.on_disk((self.folder / name).touch)
+            marker = self.folder / self.broadcast(name, first)
+            firsts = self.gather(first if self.rank == first or (own == -1 and os.path.exists(marker)) else own)
+            if self.rank == first:
+                self.on_disk(marker.unlink)
+        return firsts
+
+    def files(self, own: Callable[[], Iterable[Path]]) -> list[File]:
+        """Those that each rank gives, with the metadata last."""
+        listed = self.on_disk(lambda: [(self.rank, path.name, path.stat().st_size) for path in own()]) or []
+        return sorted((file for each in self.gather(listed) for file in each), key=lambda file: file[1] == _METADATA)
+
+    def copy(self, files: list[File], takes: Callable[[int], bool]) -> None:
+        """This rank writes those whose holder it ``takes``. A disk gets the metadata only once it has all the rest."""
+        for holder, name, size in files:
+            if name == _METADATA:
+                self.check()
+            self._copy(holder, self.folder / name, size, takes(holder))
+        self.check()
+
+    def _copy(self, holder: int, path: Path, size: int, takes: bool) -> None:
+        draft, gives, is_whole = path.with_name(f".braid-{self.rank}"), holder == self.rank, True
+        if takes:
+            self.on_disk(draft.write_bytes, b"")
+        for start in range(0, size, _PIECE):
+            piece = self.broadcast(self.on_disk(_read, path, start, min(_PIECE, size - start)) if gives else None, holder)
+            is_whole &= piece is not None  # or else the holder will tell why
+            if takes and is_whole:
+                self.on_disk(_append, draft, piece)
+        if takes and is_whole:
+            self.on_disk(draft.replace, path)
+        with suppress(OSError):
+            draft.unlink()
+
+
+def _read(path: Path, start: int, length: int) -> bytes:
+    with open(path, "rb") as file:
+        piece = os.pread(file.fileno(), length, start)
+    if len(piece) != length:
+        raise OSError(f"{path} has shrunk")
+    return piece
+
+
+def _append(path: Path, piece: bytes) -> None:
+    with open(path, "ab") as file:
+        file.write(piece)
+        file.flush()
+        os.fsync(file)
+
+
+def complete_save(folder: Path, group: Any) -> None:
+    """The group's ranks have just saved a checkpoint. Give each of their disks the files that were written to the others."""
+    ranks = _Ranks(folder, group)
+    disks = ranks.disks()
+    if not any(disks):
+        return
+    # No disk has the checkpoint whole yet, and none may seem to. That of an earlier one of this name is void too.
+    writes, metadata, hidden = disks[ranks.rank] == ranks.rank, folder / _METADATA, folder / _HIDDEN
+    if ranks.rank == 0:
+        ranks.on_disk(metadata.replace, hidden)
+    elif writes:
+        ranks.on_disk(lambda: metadata.unlink(missing_ok=True))
+    files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[hidden] * (ranks.rank == 0)])
+    ranks.copy(files, lambda holder: writes and disks[holder] != ranks.rank)
+    if writes:
+        ranks.on_disk(hidden.replace, metadata)
+    ranks.check()
+
+
+def fetch_checkpoint(folder: str | os.PathLike[str]) -> Path | None:
+    """Copy the newest distributed checkpoint that any rank has to the disks that lack it, and return its path, if there is one.
+
+    Every rank must call it. The checkpoint is ``folder``, or else the one in it with the greatest number, such as step-500.
+    """
+    ranks = _Ranks(root := Path(folder), None)
+    found = ranks.on_disk(lambda: [*root.glob(_METADATA), *root.glob(f"*/{_METADATA}")]) or []
+    names = ranks.gather({str(path.parent.relative_to(root)) for path in found})
+    ranks.check()
+    if not any(names):
+        return None
+    newest = max(set().union(*names), key=lambda name: (name == ".", list(map(int, re.findall(r"\d+", name))), name))
+    ranks.folder, has_it = root / newest, [newest in each for each in names]
+    if not all(has_it):
+        writes, is_source = ranks.disks()[ranks.rank] == ranks.rank, has_it.index(True) == ranks.rank
+        files = ranks.files(lambda: filter(Path.is_file, ranks.folder.iterdir()) if is_source else [])
+        ranks.copy(files, lambda holder: writes and not has_it[ranks.rank])
+    return ranks.folder

@@ -17,6 +17,7 @@ package workers
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/reduce"
@@ -30,6 +31,9 @@ const (
 	batch = 4
 	// Another worker is woken for every tasksEach tasks that wait. Waking a thread costs as much as a task.
 	tasksEach = 2 * batch
+	// From manyProcessors the lock is the limit. So a worker takes up to largeBatch tasks, another is woken only for as many, and nobody sleeps for the lock.
+	manyProcessors = 3
+	largeBatch     = 16
 	// With crowded chunks waiting (32 MB) the endpoint stops reading, until half have been
 	// done. They have been acknowledged, so nothing else would hold their senders back.
 	crowded = 512
@@ -79,9 +83,23 @@ func Processors() int { return min(runtime.GOMAXPROCS(0), most) }
 // Dispatch wakes as many workers as the waiting tasks deserve. It needs the driver locked.
 func (p *Pool) Dispatch() {
 	waiting, _ := p.engine.Tasks()
-	for waiting > p.awake*tasksEach && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
+	for waiting > p.awake*tasksEach && len(p.idle) > 0 && p.deserves(waiting) {
 		p.hire().wake.Raise()
 	}
+}
+
+// deserves reports whether another worker would help.
+func (p *Pool) deserves(waiting int) bool {
+	processors := Processors()
+	return p.awake < processors && (processors < manyProcessors || waiting > p.awake*largeBatch)
+}
+
+// Lock locks the driver for a reader or a worker.
+func Lock(d *drive.Driver) time.Time {
+	if Processors() >= manyProcessors {
+		return d.LockEagerly()
+	}
+	return d.Lock()
 }
 
 func (p *Pool) hire() *worker {
@@ -112,7 +130,7 @@ func (p *Pool) Turn(behind bool) Turn {
 func (t Turn) Take() {
 	if t.worker != nil {
 		t.worker.run()
-		t.pool.exchange(t.worker, 0)
+		t.pool.exchange(t.worker, false)
 	}
 	if t.relief != nil {
 		<-t.relief
@@ -144,8 +162,8 @@ func (p *Pool) work(w *worker) {
 		case <-p.stop:
 			return
 		}
-		for p.exchange(w, batch) {
-			if len(w.tasks) == batch {
+		for p.exchange(w, true) {
+			if len(w.tasks) >= batch {
 				// On a host with one processor, what has just been sent would otherwise wait 10 ms to be written.
 				runtime.Gosched()
 			}
@@ -163,24 +181,33 @@ func (w *worker) run() {
 	}
 }
 
+func (p *Pool) nextBatch() int {
+	waiting, _ := p.engine.Tasks()
+	if share := waiting / p.awake; share > batch && Processors() >= manyProcessors {
+		return min(share, largeBatch)
+	}
+	return min(waiting, batch)
+}
+
 func (p *Pool) take(w *worker, n int) {
 	for range n {
 		w.tasks = append(w.tasks, p.engine.TakeTask())
 	}
 }
 
-// exchange finishes a worker's tasks, and gives it up to so many others. If it gets none, it is idle again, and no longer the caller's.
-func (p *Pool) exchange(w *worker, next int) (more bool) {
+// exchange finishes a worker's tasks, and gives it others if it is to go on. If it gets none, it is idle again, and no longer the caller's.
+func (p *Pool) exchange(w *worker, goOn bool) (more bool) {
 	p.writers.Hold()
 	defer p.writers.Release(false)
-	now := p.driver.Lock()
+	now := Lock(p.driver)
 	defer p.driver.Unlock()
 	for _, t := range w.tasks {
 		p.engine.FinishTask(now, t)
 	}
 	w.tasks = w.tasks[:0]
-	waiting, _ := p.engine.Tasks()
-	p.take(w, min(waiting, next))
+	if goOn {
+		p.take(w, p.nextBatch())
+	}
 	if len(w.tasks) == 0 {
 		p.idle = append(p.idle, w)
 		p.awake--

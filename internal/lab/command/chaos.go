@@ -115,7 +115,7 @@ func newChaosClientCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return client.Run(cmd.Context(), args[0], args[1])
+			return client.Run(cmd.Context(), args[0], args[1], chaos.DrawAdders)
 		},
 	}
 }

@@ -1,5 +1,5 @@
 // Package client is a chaos run's training host. It uses Braid's public API
-// alone (but see adders.go), keeps it as busy as it can, and records all that it sends and gets
+// alone, keeps it as busy as it can, and records all that it sends and gets
 // back. It judges nothing.
 package client
 
@@ -16,6 +16,7 @@ import (
 const countEvery = 250 * time.Millisecond
 
 type client struct {
+	joined   func(*record.Setup, *braid.Job)
 	endpoint *braid.Endpoint
 	setup    *record.Setup
 	self     record.Host
@@ -26,13 +27,14 @@ type client struct {
 
 // Run works until ctx ends. It is a whole process's work: it leaves the
 // endpoint and its goroutines to end with the process, as a crash would.
-func Run(ctx context.Context, nodeFile, recordDir string) error {
+// It calls joined with each job, before the first step.
+func Run(ctx context.Context, nodeFile, recordDir string, joined func(*record.Setup, *braid.Job)) error {
 	in, err := record.Open(recordDir)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	c := new(client)
+	c := &client{joined: joined}
 	c.setup, err = in.Setup()
 	if err != nil {
 		return err

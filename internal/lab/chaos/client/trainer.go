@@ -66,7 +66,7 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 	if err != nil {
 		return nil, nil, fmt.Errorf("join: %w", err)
 	}
-	c.drawAdders(job)
+	c.joined(c.setup, job)
 	groups = map[int]*braid.Group{}
 	for n := range maxGroups {
 		if spec.Members(n)[job.Rank()] == c.self {

@@ -22,6 +22,9 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
 - [one-rate.md](one-rate.md): a link has one rate, decided by its site's lead, and padding has one budget
 - [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
+- [hauls.md](hauls.md): finding the long haul that two metros' links share, and using one of them
+- [prices.md](prices.md): the cheapest plan within a slowdown
+- [shares.md](shares.md): overlapping jobs' detours, and a design for weights
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level
@@ -46,6 +49,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
 - [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
 - [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
+- [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
@@ -76,6 +80,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
 - [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
 - [grace.md](grace.md): a late site loses its seat, and keeps its state
+- [custody.md](custody.md): one table of reports says who has the state, and an heir is on record before it ends the old run
 - [trials.md](trials.md): the sum without a silent site begins before it is left out
 - [returning.md](returning.md): what a returning site costs the members
 
@@ -85,6 +90,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rounds.md](rounds.md): rounds beside fine pacing, fetching ahead, and why less CPU did not shorten a step
 - [wider-kernels.md](wider-kernels.md): where a host's CPU goes, and what AVX-512 gains
 - [fused-kernels.md](fused-kernels.md): a one-pass adder and codec, and why they save a host only 6%
+- [bursts.md](bursts.md): a reader carries its burst as far as it can; the endpoint's lock; huge pages
 - [cpu.md](cpu.md): processors follow the load
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
@@ -153,3 +159,4 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions
+- [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit

@@ -68,6 +68,7 @@ type agenda struct {
 	owed      mesh.SiteSet // those that are owed results if they leave
 	imminent  bool         // a member is about to be left out
 	unripe    bool         // the reason for the seals may yet come
+	partial   bool         // some that fell silent with those that leave have yet to use up the patience, and the step waits for them too
 	wary      bool         // the open step lacks a member's host
 	near      bool         // some site is replaying
 }
@@ -87,20 +88,21 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	if wait := d.host.views.ChangeWait(&d.host.cfg.Config); wait.Exists() && g.fault.Cause == commit.Silent {
 		g.fault.Detail = commit.Clip(g.fault.Detail + ", and " + wait.Detail)
 	}
-	g.leave = d.losses(a, len(g.enter))
-	g.leave &^= d.spared(a, g.leave)
-	if len(g.enter) == 0 && d.needsRevival(a) {
+	lost := d.losses(a, len(g.enter))
+	g.leave = lost &^ d.donors(a, lost)
+	if len(g.enter) == 0 && d.mustAbdicate(a) {
 		g.leave, g.fault = 0, g.fault.Or(commit.Fault{Site: a.Self, Cause: commit.TooFew, Detail: "no member can take part"})
 	}
-	if g.leave != a.All || len(g.enter) > 0 {
+	if lost != a.All || len(g.enter) > 0 {
 		d.endingAt = time.Time{}
-	} else if d.awaitsOutsider() {
+	} else if d.awaitsOutsider() && g.leave == a.All {
 		g.leave = 0
 	}
-	doomed := d.site.unheard & a.where(func(m attendee) bool {
+	fading := a.where(func(m attendee) bool {
 		return a.enough(a.Audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
 	})
-	g.imminent = doomed&^d.spared(a, doomed) != 0 && (a.All&^doomed).Len() >= a.minSites
+	doomed := d.site.unheard & fading
+	g.imminent = doomed&^d.donors(a, doomed) != 0 && (a.All&^doomed).Len() >= a.minSites
 	g.paused = applicants.awaited != 0 && !g.fault.Exists() && (d.host.views.Sealed || !d.reseatingFor(pausePatience))
 	g.unanimous = a.unanimous() && !g.paused
 	g.near = applicants.near
@@ -108,9 +110,7 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	if !g.fault.Exists() {
 		g.leave |= d.tardy(a, g.leave)
 	}
-	if d.host.cfg.Grace > 0 {
-		g.owed, g.forgone = a.All&^a.resigned(), d.forgone()
-	}
+	g.owed, g.forgone = d.creditors(a), d.forgone()
 	commits := r.steps.Commits
 	if g.unanimous {
 		g.fault, commits = commit.Fault{}, commits+1
@@ -130,6 +130,7 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	}
 	if d.host.views.Sealed && a.now.Sub(commit.FirstTime(&d.sealedAt, a.now)) < commit.QuietAfter {
 		g.unripe = g.imminent || a.Audible&^a.where(func(m attendee) bool { return m.Sealed }) != 0
+		g.partial = g.leave&fading != 0 && fading&^(lost|g.leave) != 0
 	}
 	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
 	if applicants.wants > r.kept {

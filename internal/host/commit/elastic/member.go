@@ -27,6 +27,8 @@ type Config struct {
 	ExcludeLate bool
 	// Grace, if not zero, is how long a step waits for a site once MinSites are in it: see grace.go.
 	Grace time.Duration
+	// KeepPlace has the members owe this site their results if they leave it out for silence, though there is no grace.
+	KeepPlace bool
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
@@ -70,6 +72,7 @@ type Member struct {
 	groups     uint64    // one more than the highest that any host is known to have
 	clash      commit.Clash
 	outlived   mesh.SiteSet // see wounds
+	sources    []hostList   // see Sources
 
 	missed commit.Chronicle // the steps that were decided while it was late
 
@@ -135,8 +138,9 @@ func New(cfg Config, now time.Time) *Member {
 	e := &Member{cfg: cfg, deadline: now}
 	e.Calls, e.post = commit.Calls{Act: e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, roll: rollCall{host: e}, reserves: map[mesh.Host]time.Time{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
+		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
 		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.roll.vacant)
+		e.delegate.muster()
 	}
 	return e
 }
@@ -179,10 +183,12 @@ func (e *Member) founding() *naming.Founding {
 // Answered takes in a relay's answer.
 func (e *Member) Answered(now time.Time, a panel.Answer) {
 	if e.delegate != nil {
+		e.delegate.answered.note(now)
 		e.delegate.watch.Answered(&a)
 	}
 	founding := e.founding() != nil && e.founding().Answered(&a)
-	if e.views.Answered(now, &a) || founding {
+	sought := e.delegate != nil && e.delegate.revival.search != nil && e.delegate.revival.search.Answered(&a)
+	if e.views.Answered(now, &a) || founding || sought {
 		e.Tick(now)
 	}
 }
@@ -384,6 +390,7 @@ func (e *Member) Suspect(now time.Time) commit.Fault {
 		return f
 	}
 	if e.delegate != nil {
+		e.delegate.muster()
 		return e.delegate.suspect()
 	}
 	head := e.post.locals[0]
@@ -396,6 +403,9 @@ func (e *Member) Suspect(now time.Time) commit.Fault {
 // PeerRestarted says that h is now another process.
 func (e *Member) PeerRestarted(now time.Time, h mesh.Host) {
 	e.post.forget(h)
+	if e.delegate != nil {
+		delete(e.delegate.strays, h)
+	}
 	e.Tick(now)
 }
 
@@ -410,7 +420,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		return nil
 	}
 	n, err := decodeNotice(b)
-	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
+	if err == nil && ((n.offer.id != 0 && n.offer.Hosts[0] != from) || (len(n.report.hosts) > 0 && n.report.hosts[0] != from)) {
 		err = commit.ErrMalformed
 	}
 	if err != nil {
@@ -441,6 +451,7 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if !e.Knows() && e.failure == commit.Healthy && n.record.exists() && n.record.job == e.cfg.Founding && (n.leaving || n.failure == commit.Lost) {
 		e.follow(n)
 	}
+	routine := e.delegate != nil && e.delegate.routine(from, n)
 	c, current := p.take(from, n)
 	if current && n.record.exists() && !e.Knows() && e.cfg.Given(from) && (n.failure == commit.Lost || e.cfg.closing(n)) {
 		e.clash.NoteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
@@ -473,7 +484,10 @@ func (e *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	p.noteEnded(from, n)
 	if e.delegate != nil {
-		e.delegate.noteReserve(from, n)
+		e.delegate.noteStray(from, n)
+	}
+	if routine && e.failure == commit.Healthy && !e.delegate.count(n.place) {
+		return nil
 	}
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
@@ -539,6 +553,7 @@ func (e *Member) hear(n *notice, fromDelegate bool) {
 	if !fromDelegate {
 		return
 	}
+	e.sources = n.sources
 	e.hearWounds(n)
 	if n.record.round == e.record.round {
 		e.try(n.trial)
@@ -648,7 +663,7 @@ func (e *Member) exclude(was commit.Ledger, voted bool) {
 
 // news returns what this host tells everyone.
 func (e *Member) news() news {
-	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, inReserve: e.ownReserve()}
+	return news{failure: e.failure, record: e.record, groups: e.groups, ViewNews: e.cfg.Told(e.views.ViewNews), whole: &e.views.Present, serves: e.serves(), keepsPlace: e.cfg.KeepPlace}
 }
 
 // ownWord is news for a host that is no contact. Since a plain host's delegate may be away, it adds whether it has a seat and

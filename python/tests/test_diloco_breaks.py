@@ -250,6 +250,49 @@ def test_a_loop_that_is_taken_up_again_goes_on_with_the_sites_own_model(sites):
     assert sites.result() == alone(COUNT) and not warned(sites)
 
 
+def in_several_blocks(rank):
+    learner = Learner(network()).join()
+    iterations = learner.diloco.iterations(COUNT)
+    for _ in range(0, COUNT + 1, 4):
+        with learner.diloco:
+            for iteration in itertools.islice(iterations, 4):
+                learner.learn(iteration, [learner.diloco.rank])
+    return learner.weights()
+
+
+def test_a_block_for_each_epoch_does_not_train_only_the_first(sites):
+    sites.launch(in_several_blocks)
+    assert failed(sites.ends(), "BraidError", "one block around all")
+
+
+def with_the_block_in_a_generator(rank, passes_them_on):
+    learner = Learner(network()).join()
+
+    def numbers():
+        with learner.diloco:
+            yield from learner.diloco.iterations(COUNT)
+
+    @contextlib.contextmanager
+    def block():
+        with learner.diloco:
+            yield learner.diloco.iterations(COUNT)
+
+    with contextlib.nullcontext(numbers()) if passes_them_on else block() as iterations:
+        for _, iteration in zip(range(7), iterations, strict=False):
+            learner.learn(iteration, [learner.diloco.rank])
+    return learner.weights()
+
+
+def test_a_generator_that_passes_the_iterations_on_cannot_hold_the_block(sites):
+    sites.launch(with_the_block_in_a_generator, passes_them_on=True)
+    assert failed(sites.ends(), "BraidError", "outside any generator")
+
+
+def test_but_a_context_manager_can(sites):
+    sites.launch(with_the_block_in_a_generator, passes_them_on=False)
+    assert sites.result() == alone(7)
+
+
 def with_temperatures(rank, length, temperatures):
     learner, used = Learner(network()), []
     learner.model.register_buffer("temperature", torch.tensor(1.0))

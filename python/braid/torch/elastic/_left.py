@@ -27,11 +27,16 @@ _UNSEEN = (
     "DiLoCo cannot tell when this loop is left, and each site would then keep its own model: put `with diloco:` around the loop, "
     "and use the model after that block. Only a plain `for iteration in diloco.iterations(n)`, outside any generator, needs none"
 )
+_IN_A_GENERATOR = (
+    "a generator that holds `with diloco:` may never get to the end of that block, and each site would then keep its own model: "
+    "put the block around the loop that uses the generator, outside any generator"
+)
+_GENERATORS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
 
 def _is_plain_for(frame: FrameType | None) -> bool:
     """Whether a `for` statement is asking for its iterator there. One in a generator may be left suspended."""
-    if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
+    if frame is None or frame.f_code.co_flags & _GENERATORS:
         return False
     ahead = [each.opname for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti]
     return [name for name in ahead if name != "EXTENDED_ARG"][:2] == ["GET_ITER", "FOR_ITER"]
@@ -56,12 +61,13 @@ class OwnModel:
 
     Attributes:
         is_own: The loop has begun and has not ended, and the script has not said that it will keep the model.
-        in_block: The script is inside `with diloco:`.
+        block: The frame that is inside `with diloco:`, if any.
     """
 
     def __init__(self, model: torch.nn.Module, warn: Callable[[str], None]) -> None:
         self._model, self._warn, self._allowed, self._guards = model, warn, 0, contextlib.ExitStack()
-        self.is_own = self.in_block = False
+        self.is_own = False
+        self.block: FrameType | None = None
 
     def refuse(self) -> None:
         self.lift()
@@ -100,11 +106,13 @@ class Iterations:
 
     def __iter__(self) -> Iterator[int]:
         frame = inspect.currentframe()
-        return self._for_statement() if not self._model.in_block and _is_plain_for(frame and frame.f_back) else self
+        return self._for_statement() if not self._model.block and _is_plain_for(frame and frame.f_back) else self
 
     def __next__(self) -> int:
-        if not self._model.in_block:
+        if not (block := self._model.block):
             raise BraidError(_UNSEEN)
+        if block.f_code.co_flags & _GENERATORS and block.f_back:  # it is running, unlike that of a context manager
+            raise BraidError(_IN_A_GENERATOR)
         return next(iter(self._take, None))
 
     def _for_statement(self) -> Iterator[int]:

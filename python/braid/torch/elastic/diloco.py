@@ -16,6 +16,7 @@ The model is written only while the script asks for an iteration, or calls finis
 from __future__ import annotations
 
 import functools
+import inspect
 import multiprocessing.util
 import operator
 import warnings
@@ -105,7 +106,7 @@ class DiLoCo:
         options = {**(options or {}), "error_feedback": False}
         self._rounds = Rounds(min_sites, options, self._used, self._delay == interval, common=common, outer=self._rates)
         self.site, self.rank = self._rounds.site, self._rounds.rank
-        self._is_resumed = self._has_ended = self._is_closed = False
+        self._is_resumed = self._has_ended = self._is_closed = self._block_ended_it = False
         self._run: Iterator[int] | None = None  # it outlives the script's loops, for finish()
         self._count, self._cancel_exit = 0, lambda: None
 
@@ -116,12 +117,19 @@ class DiLoCo:
 
     def __enter__(self) -> DiLoCo:
         """Inside the block the model is this site's own, and the iterations may be taken in any way. Its end calls finish()."""
-        self._own_model.in_block = True
+        if self._block_ended_it:
+            raise BraidError(
+                f"an earlier `with diloco:` has ended the run, after {self._progress.next} of {self._count} iterations: "
+                "put one block around all the loops"
+            )
+        frame = inspect.currentframe()
+        self._own_model.block = frame and frame.f_back
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
-        self._own_model.in_block = False
+        self._own_model.block = None
         if error is None and self._run and not self._is_closed:
+            self._block_ended_it = not self._has_ended and self._progress.next < self._count
             self.finish()
         self._own_model.refuse()
 

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from ..errors import BraidError
+from ._compat.state_dicts import Save
 
 T = TypeVar("T")
 File = tuple[int, str, int]  # the rank that has it, its name and its size
@@ -48,11 +49,15 @@ class _Ranks:
             self._failure = f"rank {dist.get_rank()}: {error}"
             return None
 
+    def failure(self) -> str:
+        """The first of any rank's."""
+        return next(filter(None, self.gather(self._failure)), "")
+
     def check(self) -> None:
-        if failures := list(filter(None, self.gather(self._failure))):
+        if failure := self.failure():
             raise BraidError(
                 f"the checkpoint {self.folder} could not be loaded, since its ranks have several disks and it cannot be copied "
-                f"to them all ({failures[0]}): mend that disk, or use a folder that all share"
+                f"to them all ({failure}): mend that disk, or use a folder that all share"
             )
 
     def disks(self) -> list[int]:
@@ -112,23 +117,34 @@ def _append(path: Path, piece: bytes) -> None:
         os.fsync(file)
 
 
-def complete_save(folder: Path, group: Any) -> None:
-    """The group's ranks have just saved a checkpoint. Give each of their disks the files that were written to the others."""
+def save_to_each_disk(folder: Path, group: Any, save: Save) -> Any:
+    """Make the save, and give each of the ranks' disks the files that were written to the others.
+
+    Ranks may share a folder and not find that out, so nothing is removed once there is new metadata.
+    """
     ranks = _Ranks(folder, group)
     disks = ranks.disks()
     if not any(disks):
-        return
-    # No disk has the checkpoint whole yet, and none may seem to. That of an earlier one of this name is void too.
-    writes, metadata, hidden = disks[ranks.rank] == ranks.rank, folder / _METADATA, folder / _HIDDEN
-    if ranks.rank == 0:
-        ranks.on_disk(metadata.replace, hidden)
-    elif writes:
-        ranks.on_disk(lambda: metadata.unlink(missing_ok=True))
+        return save.run()
+    writes, metadata, hidden, failure = disks[ranks.rank] == ranks.rank, folder / _METADATA, folder / _HIDDEN, ranks.failure()
+
+    def void_earlier() -> None:
+        if failure:
+            raise OSError(failure)  # which DCP reports as it does any disk's
+        metadata.unlink(missing_ok=True)
+
+    def show() -> None:
+        with suppress(FileNotFoundError):  # another rank has, in the same folder
+            hidden.replace(metadata)
+
+    # A site may die at any point, and no disk may then seem to have the checkpoint, or an earlier one of this name, if it has a part.
+    result = save.run_with(void_earlier, lambda: metadata.replace(hidden))
     files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[hidden] * (ranks.rank == 0)])
     ranks.copy(files, lambda holder: writes and disks[holder] != ranks.rank)
     if writes:
-        ranks.on_disk(hidden.replace, metadata)
+        ranks.on_disk(show)
     ranks.check()
+    return result
 
 
 def fetch_checkpoint(folder: str | os.PathLike[str]) -> Path | None:

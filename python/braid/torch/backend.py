@@ -14,6 +14,7 @@ import zlib
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, Callable, Sequence, cast
 
 import torch
@@ -24,7 +25,7 @@ from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
 from . import _alone, _compat, _ray, _trainers
-from ._checkpoints import complete_save
+from ._checkpoints import save_to_each_disk
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -412,6 +413,10 @@ def _new_group(options: Any, nccl_options: Any) -> dist.ProcessGroup:
     return _group_of(store, layout, timeout, owns_mailbox=not borrows, nccl_options=nccl_options)
 
 
+def _save(folder: Path, group: Any, save: _compat.state_dicts.Save) -> Any:
+    return save_to_each_disk(folder, group, save) if isinstance(dist.group.WORLD, BraidProcessGroup) else save.run()
+
+
 def _prepare_unit(unit: Any, shards: Any) -> None:
     if isinstance(shards, BraidProcessGroup):
         shards._follow_fsdp(unit)
@@ -491,7 +496,7 @@ def settle(group: Any = None) -> int:
 
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
-_compat.state_dicts.after_each_save(lambda *where: complete_save(*where) if isinstance(dist.group.WORLD, BraidProcessGroup) else None)
+_compat.state_dicts.around_each_save(_save)
 _compat.trainers.let_name_the_backend()
 _compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()

@@ -126,8 +126,8 @@ def _is_itself(source: Any, parameter: Any) -> bool:
     return False
 
 
-def after_each_save(saved: Callable[[Any, Any], None]) -> None:
-    """Call it with the folder and the group of each checkpoint that DCP's ranks write together, in its own format, to a disk."""
+def around_each_save(around: Callable[[Path, Any, Save], Any]) -> None:
+    """It makes each save in which DCP's ranks write a checkpoint together, in its own format, to a disk. It is given the folder and the group."""
 
     def repair(saver: Any) -> None:
         from torch.distributed.checkpoint.filesystem import FileSystemWriter
@@ -135,16 +135,35 @@ def after_each_save(saved: Callable[[Any, Any], None]) -> None:
         signature = inspect.signature(saver._save_state_dict)
 
         def save(theirs: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-            metadata, given = theirs(*args, **kwargs), signature.bind(*args, **kwargs).arguments
+            given = signature.bind(*args, **kwargs).arguments
             is_together = given.get("use_collectives", True) and not given.get("no_dist") and not given.get("coordinator_rank")
             writer = given["storage_writer"]
             if is_together and getattr(type(writer), "finish", None) is FileSystemWriter.finish and isinstance(writer.path, Path):
-                saved(writer.path, given.get("process_group"))
-            return metadata
+                return around(writer.path, given.get("process_group"), Save(writer, functools.partial(theirs, *args, **kwargs)))
+            return theirs(*args, **kwargs)
 
         wrap(saver, "_save_state_dict", save)
 
     WhenImported("torch.distributed.checkpoint.state_dict_saver", repair)
+
+
+class Save:
+    """One that DCP is about to make."""
+
+    def __init__(self, writer: Any, run: Callable[[], Any]) -> None:
+        self._writer, self.run = writer, run
+
+    def run_with(self, before_files: Callable[[], object], after_metadata: Callable[[], object]) -> Any:
+        """Every rank calls the first, once all have planned. The first rank calls the second, once all have written."""
+        writer = self._writer
+        own = {name: vars(writer)[name] for name in ("write_data", "finish") if name in vars(writer)}
+        wrap(writer, "write_data", lambda write, *args, **kwargs: (before_files(), write(*args, **kwargs))[1])
+        wrap(writer, "finish", lambda finish, *args, **kwargs: (finish(*args, **kwargs), after_metadata())[0])
+        try:
+            return self.run()
+        finally:
+            del writer.write_data, writer.finish
+            vars(writer).update(own)
 
 
 def is_saving_thread(thread: threading.Thread) -> bool:

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import sys
 from pathlib import Path
 from unittest import mock
@@ -57,6 +58,38 @@ def death():
     with pytest.raises(braid.BraidError):
         dcp.save(state_of(3), checkpoint_id=DISKS / SITE / sys.argv[3])
     os._exit(0)
+
+
+def older_under_one_name():
+    """North's disk has missed a save, as when the run went on without that site."""
+    folder, kept = DISKS / SITE / "latest", DISKS / SITE / "kept"
+    dcp.save(state_of(1), checkpoint_id=folder)
+    shutil.copytree(folder, kept)
+    dcp.save(state_of(2), checkpoint_id=folder)
+    assert step_in(kept if SITE == "north" else folder) == 1 + (SITE != "north")  # the script has asked for two
+    if SITE == "north":
+        shutil.copytree(kept, folder, dirs_exist_ok=True)
+    with pytest.raises(braid.BraidError, match="different saves"):
+        step_in(braid.torch.fetch_checkpoint(folder))
+    if SITE == "north":
+        shutil.rmtree(folder)
+    assert step_in(braid.torch.fetch_checkpoint(folder)) == 2
+
+
+def while_it_trains():
+    """The second save of the name has fewer files than the first."""
+    torch.manual_seed(0)
+    model, folder = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False)), DISKS / SITE
+    for step, threads in (1, 3), (2, 1):
+        writer = dcp.FileSystemWriter(folder, thread_count=threads)
+        saving, going = dcp.async_save(state_of(step), storage_writer=writer), torch.ones(1)
+        while going:
+            model.zero_grad()
+            model(torch.full((1,), float(dist.get_rank()))).backward()
+            assert model.module.weight.grad.item() == pytest.approx(1)
+            dist.all_reduce(going := torch.tensor([float(not saving.done())]))
+        saving.result()
+        assert step_in(folder) == step
 
 
 globals()[sys.argv[1]]()

@@ -35,3 +35,11 @@ def test_a_death_amid_a_save_leaves_nothing_that_only_seems_whole(lab, tmp_path,
         assert len(list(folder.glob("*.distcp"))) == 3, folder
         dcp.load(state := {"weights": torch.zeros(6)}, checkpoint_id=folder, no_dist=True)
         assert len(state["weights"].unique()) == 1, (folder, state)
+
+
+def test_disks_with_different_saves_of_one_name_are_not_mixed(lab, tmp_path):
+    meet(lab, "older_under_one_name", tmp_path)
+
+
+def test_a_thread_copies_a_save_over_an_earlier_one_while_training_goes_on(lab, tmp_path):
+    meet(lab, "while_it_trains", tmp_path)

@@ -23,6 +23,7 @@ File = tuple[int, str, int]  # the rank that has it, its name and its size
 
 _METADATA = ".metadata"  # which DCP writes last, so a checkpoint that has it is whole
 _HIDDEN = ".metadata.braid"
+_ACROSS_SITES = "braid-save-"  # begins the id of a save that several sites have made together
 _PIECE = 64 << 20
 
 
@@ -145,6 +146,26 @@ def save_to_each_disk(folder: Path, group: Any, save: Save) -> Any:
         ranks.on_disk(show)
     ranks.check()
     return result
+
+
+def mark_as_across_sites(save: Save) -> None:
+    save.identify(f"{_ACROSS_SITES}{secrets.token_hex(8)}")
+
+
+def refuse_mixed_saves(folder: Path | None, group: Any) -> None:
+    """A disk that has missed a save may have an earlier one of the same name. Those that each site makes by itself differ by right."""
+    own = None
+    with suppress(OSError):  # which DCP will report
+        if folder:
+            mark = re.search(f"{_ACROSS_SITES}[0-9a-f]{{16}}".encode(), (folder / _METADATA).read_bytes())
+            own = folder.name, mark and mark[0]
+    firsts: dict[str, tuple[int, bytes | None]] = {}
+    for rank, each in enumerate(_Ranks(Path(), group).gather(own)):
+        if each and (first := firsts.setdefault(each[0], (rank, each[1])))[1] != each[1]:
+            raise BraidError(
+                f"ranks {first[0]} and {rank} have different saves as the checkpoint {each[0]}, which would be mixed: "
+                "remove the older from each disk that has it, and call braid.torch.fetch_checkpoint()"
+            )
 
 
 def fetch_checkpoint(folder: str | os.PathLike[str]) -> Path | None:

@@ -25,7 +25,7 @@ from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
 from . import _alone, _compat, _ray, _trainers
-from ._checkpoints import save_to_each_disk
+from ._checkpoints import mark_as_across_sites, refuse_mixed_saves, save_to_each_disk
 from ._compat.autograd import in_backward
 from ._data import _collectives
 from ._data._calls import Calls
@@ -414,7 +414,14 @@ def _new_group(options: Any, nccl_options: Any) -> dist.ProcessGroup:
 
 
 def _save(folder: Path, group: Any, save: _compat.state_dicts.Save) -> Any:
+    if isinstance(group or dist.group.WORLD, BraidProcessGroup):
+        mark_as_across_sites(save)
     return save_to_each_disk(folder, group, save) if isinstance(dist.group.WORLD, BraidProcessGroup) else save.run()
+
+
+def _before_load(folder: Path | None, group: Any) -> None:
+    if isinstance(group or dist.group.WORLD, BraidProcessGroup):
+        refuse_mixed_saves(folder, group)
 
 
 def _prepare_unit(unit: Any, shards: Any) -> None:
@@ -497,6 +504,7 @@ def settle(group: Any = None) -> int:
 _compat.groups.allow_monitored_barriers()
 _compat.groups.around_new_groups(end_forward_steps, _spans_sites)
 _compat.state_dicts.around_each_save(_save)
+_compat.state_dicts.before_each_load(_before_load)
 _compat.trainers.let_name_the_backend()
 _compat.fsdp.before_first_passes(_prepare_unit)
 _trainers.guard_all()

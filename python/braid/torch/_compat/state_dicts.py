@@ -153,6 +153,10 @@ class Save:
     def __init__(self, writer: Any, run: Callable[[], Any]) -> None:
         self._writer, self.run = writer, run
 
+    def identify(self, name: str) -> None:
+        """The metadata will hold that."""
+        self._writer.save_id = name
+
     def run_with(self, before_files: Callable[[], object], after_metadata: Callable[[], object]) -> Any:
         """Every rank calls the first, once all have planned. The first rank calls the second, once all have written."""
         writer = self._writer
@@ -164,6 +168,24 @@ class Save:
         finally:
             del writer.write_data, writer.finish
             vars(writer).update(own)
+
+
+def before_each_load(loads: Callable[[Path | None, Any], None]) -> None:
+    """Call it with the folder, if it is on a disk, and the group of each checkpoint that DCP's ranks read together."""
+
+    def repair(loader: Any) -> None:
+        signature = inspect.signature(loader._load_state_dict)
+
+        def load(theirs: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+            given = signature.bind(*args, **kwargs).arguments
+            if not given.get("no_dist"):
+                path = getattr(given["storage_reader"], "path", None)
+                loads(path if isinstance(path, Path) else None, given.get("process_group"))
+            return theirs(*args, **kwargs)
+
+        wrap(loader, "_load_state_dict", load)
+
+    WhenImported("torch.distributed.checkpoint.state_dict_loader", repair)
 
 
 def is_saving_thread(thread: threading.Thread) -> bool:

@@ -153,6 +153,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
 - [check-of-run-once.md](check-of-run-once.md): an independent attempt to break the client that runs a script once
+- [check-of-unequal-sites.md](check-of-unequal-sites.md): an independent attempt to break unequal sites, global batches and checkpoints across disks
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions

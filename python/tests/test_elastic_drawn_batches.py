@@ -31,8 +31,8 @@ class Script(Trainer):
 
 def training(rank, wrap, size, victim, fault, at, grace):
     script = Script(wrap(network(SITES.index(rank.site))), size)
-    batches = script.batches
-    elastic = script.join(2, {"patience": 2, **({"grace": grace} if grace else {})}, batches=batches, schedule=script.schedule).elastic
+    batches, options = script.batches, {"patience": 2, **({"grace": grace} if grace else {})}
+    elastic = script.join(2, options, batches=batches, schedule=script.schedule).elastic
 
     def meet(*unused):
         if rank.site == victim and batches.number >= at and not rank.has(name := f"there {dist.get_rank()}"):
@@ -65,8 +65,10 @@ def alone(size):
 def test_every_update_is_that_of_one_process(sites, fault, at):
     draw = random.Random(f"{fault} {at}")
     hosts, wrap = draw.choice([(FEWER_HOSTS, ddp), (FEWER_RANKS, ddp), (FEWER_REPLICAS, in_pairs)])
-    layout, victim, size = dict(zip(draw.sample(SITES, 3), hosts.values(), strict=True)), draw.choice(SITES), draw.choice([3, 11, 64])
-    print(layout, victim, plan := {"wrap": wrap, "size": size, "victim": victim, "fault": fault, "at": at, "grace": 0.5 * (fault == "late")})
+    layout = dict(zip(draw.sample(SITES, 3), hosts.values(), strict=True))
+    victim, size = draw.choice(SITES), draw.choice([3, 11, 64])
+    plan = {"wrap": wrap, "size": size, "victim": victim, "fault": fault, "at": at, "grace": 0.5 * (fault == "late")}
+    print(layout, plan)
     launch(sites, training, layout, **plan)
     for number in range(len(layout[victim])):
         sites.wait(f"there {number}")

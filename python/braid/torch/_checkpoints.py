@@ -138,7 +138,7 @@ def save_to_each_disk(folder: Path, group: Any, save: Save) -> Any:
         with suppress(FileNotFoundError):  # another rank has, in the same folder
             hidden.replace(metadata)
 
-    # A site may die at any point, and no disk may then seem to have the checkpoint, or an earlier one of this name, if it has a part.
+    # A site may die at any point. A disk with a part of this checkpoint, or of an earlier one, must then have no metadata.
     result = save.run_with(void_earlier, lambda: metadata.replace(hidden))
     files = ranks.files(lambda: [*folder.glob(f"__{ranks.rank}_*.distcp"), *[hidden] * (ranks.rank == 0)])
     ranks.copy(files, lambda holder: writes and disks[holder] != ranks.rank)
@@ -153,7 +153,7 @@ def mark_as_across_sites(save: Save) -> None:
 
 
 def refuse_mixed_saves(folder: Path | None, group: Any) -> None:
-    """A disk that has missed a save may have an earlier one of the same name. Those that each site makes by itself differ by right."""
+    """A disk that has missed a save may have an earlier one of its name. Those that each site makes alone may differ."""
     own = None
     with suppress(OSError):  # which DCP will report
         if folder:

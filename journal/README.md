@@ -27,7 +27,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shares.md](shares.md): overlapping jobs' detours, and a design for weights
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
-- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
+- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level
+- [swings.md](swings.md): links that swing or blink, and why finding rises sooner gained nothing
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [reordering.md](reordering.md): lanes measure how far packets are overtaken
@@ -79,6 +80,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
 - [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
 - [grace.md](grace.md): a late site loses its seat, and keeps its state
+- [custody.md](custody.md): one table of reports says who has the state, and an heir is on record before it ends the old run
 - [trials.md](trials.md): the sum without a silent site begins before it is left out
 - [returning.md](returning.md): what a returning site costs the members
 
@@ -88,6 +90,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rounds.md](rounds.md): rounds beside fine pacing, fetching ahead, and why less CPU did not shorten a step
 - [wider-kernels.md](wider-kernels.md): where a host's CPU goes, and what AVX-512 gains
 - [fused-kernels.md](fused-kernels.md): a one-pass adder and codec, and why they save a host only 6%
+- [bursts.md](bursts.md): a reader carries its burst as far as it can; the endpoint's lock; huge pages
 - [cpu.md](cpu.md): processors follow the load
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
@@ -153,6 +156,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
 - [check-of-run-once.md](check-of-run-once.md): an independent attempt to break the client that runs a script once
+- [check-of-unequal-sites.md](check-of-unequal-sites.md): an independent attempt to break unequal sites, global batches and checkpoints across disks
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions

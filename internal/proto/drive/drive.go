@@ -46,6 +46,21 @@ func (d *Driver) Lock() time.Time {
 	return d.now
 }
 
+// spinTime outlasts most turns of the lock.
+const spinTime = 100 * time.Microsecond
+
+// LockEagerly is Lock for goroutines that want it thousands of times a second, and have processors to spare. A mutex
+// lies idle while a sleeper is woken, which takes longer than a turn. So it would be full at half of its time.
+func (d *Driver) LockEagerly() time.Time {
+	for began := time.Now(); !d.mu.TryLock(); {
+		if time.Since(began) > spinTime {
+			return d.Lock()
+		}
+	}
+	d.now = time.Now()
+	return d.now
+}
+
 // Unlock lets the machine go, and sets the alarm for its next tick.
 func (d *Driver) Unlock() {
 	if !d.stopped {

@@ -65,7 +65,8 @@ func TestALinkThatSpraysPacketsIsNotCalledShared(t *testing.T) {
 			for step := range 8 {
 				f.offer(210)
 				for range 150 {
-					if l.run(20 * ms); l.lead.trunk.Whole != 0 {
+					l.run(20 * ms)
+					if l.lead.trunk.Whole != 0 {
 						t.Fatalf("it is in step %d, at %v", step, l.now)
 					}
 				}

@@ -61,7 +61,7 @@ class Elastic(Member):
         self._void = Embargo()
         self._batches: GlobalBatches | None = None
         self._batch_count, self._has_weights = 0, "weights" in (options or {})
-        super().__init__(min_sites, options, state, count_teams(state))
+        super().__init__(min_sites, {"keep_place": True, **(options or {})}, state, count_teams(state))
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """As iterations(), but each comes as an Attempt, whose `with` block catches ExcludedError."""

@@ -1,7 +1,7 @@
 # A check of adders, batches, the tally, bursts and credit
 
 A model that wrote none of these read them against the promises, and tried to break them.
-It found no wrong result, one hang and two losses of speed. All three are mended.
+It found no wrong result, one hang and two losses of speed. All three are mended. A new seed also showed [a forgotten cause](bugs/late-host-forgets-a-cause.md), which is open.
 
 | Found | Since |
 | --- | --- |
@@ -20,6 +20,8 @@ The machine's load was 100 to 280 throughout, so no time here means anything.
 | --- | --- | --- |
 | `TestAdderSeeds` from 700,000, before the fixes | 1,500 seeds, 15,064 faults, 10,691 commits | 0 |
 | `TestElasticAdderSeeds` from 700,000, after | 400 seeds, 4,461 faults, 5,131 commits | 0 |
+| from 810,000, after: `TestSeeds`, `TestElasticSeeds`, `TestGraceSeeds`; `TestAdderSeeds` | 240 seeds each; 40 | 1, the forgotten cause |
+| `-race` on `lan`, `rawio`, `secure` and `drive` | once | 0 |
 | stage: every type and reduction, odd sizes, weights, shifts, `Members`, unequal sites, two jobs | 150 seeds | 0 |
 | stage: an adder with no group closes, falls silent or restarts after its vote | 12 cases, fixed and elastic | 0 |
 | stage: delays of single pairs, cuts and aborts, after the fix | 900 seeds | 0 |
@@ -28,7 +30,8 @@ The machine's load was 100 to 280 throughout, so no time here means anything.
 | `hot-shards` at scale 250 with 2 relays, fixed and elastic; hosts and relays killed, paused and isolated in mid-step | 18 steps, all verified | 0 |
 | real sockets in one process: the same drawn calls and adders, a relay of each site restarting, buffers overwritten after each step, endpoints closed in mid-step | 2 runs, 473 commits; under `-race` 8 runs, 187 commits, 100 restarts | 0; no race, and no goroutine left |
 
-That last test was not kept. Two of its runs under `-race` shared three cores with chaos, and committed 1 and 0 steps; alone, the same seeds committed 32 and 58.
+One run of 1,500 seeds of `TestElasticAdderSeeds` and two of the stage's drawn tests were cut off by their time limits, at idle priority, and are not counted.
+The test on real sockets was not kept. Two of its runs under `-race` shared three cores with chaos, and committed 1 and 0 steps; alone, the same seeds committed 32 and 58.
 The stage's trees are nearly all stars, so only that test and `internal/host/reduce` take integers through deeper ones. Whether `hot-shards` named adders at that scale was not counted.
 
 ## Read, with nothing found

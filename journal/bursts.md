@@ -1,10 +1,23 @@
 # Bursts, and who does the work
 
 A goroutine that has read a burst of frames now carries it as far as it can: one turn of the lock, the first tasks, and the write. It wakes another only once it has fallen behind.
-That took a sixth off busy hosts and relays. The endpoint's lock is taken less often and without sleeping, and the heap's start lies in huge pages.
+By itself that took a sixth off busy hosts and relays. The endpoint's lock is taken less often and without sleeping, and the heap's start lies in huge pages.
 
-**The aims were 0.7 of bfd7c2bb's CPU for busy hosts, 0.8 for busy relays, 0.65 for light relays, and 25 Gbit/s for one host. None is shown to be met.**
-Busy hosts and relays cost about 0.83 of 9915f0c4's. Light relays cost about what they did on bfd7c2bb, and one host carries 10 to 12 Gbit/s.
+**All four aims are missed.** `bench/costs.py --steps 3` on 32 idle cores, alternating, with every step verified. 1a8e87ae also has other work, on lanes and metros.
+
+| CPU-s/GB | bfd7c2bb | 1a8e87ae | Medians' ratio | Aim |
+| --- | --- | --- | --- | --- |
+| `busy`: hosts | 4.94, 4.65, 4.30 | 3.98, 3.46, 3.29 | 0.74 | 0.7 |
+| relays | 3.30, 3.49, 2.93 | 3.13, 3.08, 2.54 | 0.93 | 0.8 |
+| sync, s | 2.80, 2.59, 2.60 | 3.19, 2.60, 2.62 | | |
+| `wide`: relays | 13.08, 11.64, 11.59 | 13.81, 13.06, 12.79 | **1.12** | 0.65 |
+| hosts | 6.21, 5.75, 5.73 | 6.46, 5.98, 5.92 | 1.04 | |
+| sync, s | 2.38, 2.36, 2.31 | 2.43, 2.42, 2.40 | **1.03** | |
+
+The first pair lost processors to other tenants, the new code four times as much. One host carries 10 to 12 Gbit/s each way, against an aim of 25.
+
+**The wide shape is still dearer than it was, and the small model below does not explain it:** that gives 1.03. The emulator's cost rose too, by 3 to 27%, so more packets or writes are the first
+suspect. The model has two lanes a relay and a third of the link's rate. Count a relay's writes by kind in the whole shape next. Whether this work or the rest lengthened its step was not separated.
 
 ## The limit
 

@@ -32,6 +32,15 @@ Mean sync in seconds on real processes, first step included, on 32 idle cores. T
 
 No limit is met.
 
+Later commits were timed only in the simulator. From `480ea239` to `391369b5`, `larkspur` took 2.31 and 2.32 s, `sick` 2.35 and 2.32, and `stolen-host` 2.83 and 2.82 (twelve steps each).
+The rate of one fast host was not timed again.
+
+## What got worse
+
+**`crowded` is 6% slower in the simulator:** 3.77 s for 3.56, over 16 worlds of three steps, with errors of 0.05. Its first step takes 3.95 for 3.61.
+With no slow start it takes 3.64, so waiting for word is most of that. Without reckoned credit it takes 3.74, without the order by age 3.74, and without the longer timeouts 3.67 (12 worlds).
+Probably members' words are late behind the tenants' queues, and the leader waits for as long as a slice's trip and 300 ms. A shorter bound while no host has met a limit was not tried.
+
 ## Each change alone
 
 `62a07f98` has a switch for most, in the variable `BX`. Real processes here had six cores of a busy machine, and most figures are one run of three steps, so differences under 0.15 s say nothing.

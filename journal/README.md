@@ -79,6 +79,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
 - [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
 - [grace.md](grace.md): a late site loses its seat, and keeps its state
+- [custody.md](custody.md): one table of reports says who has the state, and an heir is on record before it ends the old run
 - [trials.md](trials.md): the sum without a silent site begins before it is left out
 - [returning.md](returning.md): what a returning site costs the members
 
@@ -88,6 +89,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rounds.md](rounds.md): rounds beside fine pacing, fetching ahead, and why less CPU did not shorten a step
 - [wider-kernels.md](wider-kernels.md): where a host's CPU goes, and what AVX-512 gains
 - [fused-kernels.md](fused-kernels.md): a one-pass adder and codec, and why they save a host only 6%
+- [bursts.md](bursts.md): a reader carries its burst as far as it can; the endpoint's lock; huge pages
 - [cpu.md](cpu.md): processors follow the load
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes

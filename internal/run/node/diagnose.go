@@ -52,12 +52,11 @@ func (c *call) followFallbacks(fallback *lane.Fallback, preferred *udp.Lane) (st
 // followDefects tells the relay, each second until stop is called, what the
 // link from a site is doing to one lane's packets.
 func (r *Relay) followDefects(from mesh.Site, lane uint32) (stop func()) {
-	var last udp.Tally
+	var watch udp.Watch
 	return drive.Every(time.Second, func() {
-		tally := r.packets.Tally(lane)
-		if defects := tally.Since(last); defects != 0 {
+		defects := watch.Defects(r.packets.Tally(lane))
+		if defects != 0 {
 			r.driver.Do(func(now time.Time) { r.core.Noticed(now, from, defects) })
 		}
-		last = tally
 	})
 }

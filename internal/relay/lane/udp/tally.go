@@ -33,3 +33,28 @@ func (t Tally) Since(earlier Tally) (m mesh.Defects) {
 	}
 	return m
 }
+
+// Watch follows the tallies of one lane, taken a second apart.
+type Watch struct {
+	last      Tally
+	reordered int // tallies with reordering, since the last that had packets enough and none
+}
+
+// When a route gets shorter, or a sick relay recovers, the packets on their way are overtaken once. That can fall into
+// two tallies, and is no defect of the link.
+const lastingTallies, packetsEnough = 3, 100
+
+// Defects says what the link has done to packets since the last call.
+func (w *Watch) Defects(t Tally) mesh.Defects {
+	defects := t.Since(w.last)
+	if defects&mesh.Reordered != 0 {
+		w.reordered++
+	} else if t.Taken-w.last.Taken >= packetsEnough {
+		w.reordered = 0
+	}
+	w.last = t
+	if w.reordered < lastingTallies {
+		defects &^= mesh.Reordered
+	}
+	return defects
+}

@@ -3,7 +3,7 @@
 The lab hides packet rates, connection counts and many relays sharing one link. So we deployed Braid as an
 operator would: `braid init`, one process on each virtual machine, and `braid bench` on every host.
 
-**The latest answer:** on 433 machines the whole 3 GB took 2.70, 3.07 and 2.96 s, where the limit is 3.0 in each run, and 9d5efc6 took 3.18, 3.07 and 3.04.
+**The last answer for 0.2.0** ([a later one](real-machines-with-capacities.md)): on 433 machines the whole 3 GB took 2.70, 3.07 and 2.96 s, where the limit is 3.0 in each run, and 9d5efc6 took 3.18, 3.07 and 3.04.
 Before its 36 worst machines were swapped, that cluster took 4.25 s. [Those runs are below](#the-whole-3-gb-each-node-on-its-own-machine); the earlier ones come first.
 
 **625 machines were never run.** We asked for them twice, and could not get them. The nearest run had **all 625 processes on 337

@@ -61,3 +61,44 @@ The level keeps beliefs at 97 to 110% of the truth, and brings the bulk about 0.
 
 In two of the six runs, one of them on 9915f0c4, a link was first measured at under a tenth of its capacity, on two relays that lost a third of their time. It had reached only 15 and 35% after five steps.
 I blamed its trunk of one lane, and was wrong: with four, the simulator finds such a link no sooner. It has no peak to come back to, so it is never probed as a starved one, and takes three steps even on idle machines. That is not mended.
+
+## Full size: fewer resends, and no gain
+
+492 virtual machines, none swapped: 40 relays and 42 hosts a site, `lane_mbps: 200`, an MTU of 9,000, and the whole 3 GB. ba1637a0 and bfd7c2bb ran alternately. Every step was checked at every host, and was right.
+Times are from the median host's entry. **The least time is about 1.6 s:** the links' mean capacities, with compression and a trip. Plain TCP showed that a site's relays carry 46 to 55 Gbit/s, so they do not bind; the slowest hosts carried 0.22 to 0.3.
+
+| Sync, s | Steps | Mean |
+| --- | --- | --- |
+| bfd7c2bb | 3.94 2.89 2.86 2.77 | 3.11 |
+| | 3.69 3.53 2.97 2.78 | 3.24 |
+| | 2.95 2.77 2.61 3.20 | 2.88 |
+| ba1637a0 | 2.94 2.92 3.06 2.60 | 2.88 |
+| | 2.94 3.07 4.05 2.94 | 3.25 |
+| | 2.90 2.81 4.79 3.80 | 3.58 |
+
+**That is 3.24 s against 3.08, or 1.05 of bfd7c2bb's time, where the limit is 0.65.** These machines lost about 10% of their time to other tenants, and [the first table's](where-the-time-goes.md) 17%, so its 4.72 s is not to be compared.
+
+| Hosts that held their results | Half | 90% | The last | Step ends | Chunks resent, of about 520,000 |
+| --- | --- | --- | --- | --- | --- |
+| bfd7c2bb | 2.26 | 2.40 | 2.83 | 3.08 | 8,000 to 12,900 |
+| ba1637a0 | 2.14 | 2.34 | 2.98 | 3.24 | 1,550 to 2,010 |
+
+| Up to the 90%, by `braid why` | Braid computes | Others, with the tunnels | Stolen | Disk | Idle | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| hosts | 15 to 16% | 27 to 28% | 9 to 12% | 0 | 45 to 49% | about 350 |
+| relays | 8 to 9% | 34 to 36% | 10 to 11% | 0 | 44 to 47% | about 840 |
+
+Hosts waited 2.15 s for data, 0.4 to 1.2 s for the last vote, and 0.08 to 0.21 s for the decision.
+
+**Why the last were last.** Each of the three worst steps waited for one host that lost 70 to 75% of its time. It still took in 91 to 115 MB and sent 65 to 77, where about 60 would do.
+The slowest hosts of bfd7c2bb's runs passed 100 to 160 MB, but seldom lost over 67%, so three runs each do not tell whether the longer tail is the code's or the tenants'.
+Such a host must still pass its own pinned shards, and only [dealing them](adders.md) or less CPU for a byte can shorten that. The bulk is 0.5 s over the least, the tail 0.6, and the commit 0.2 to 0.28.
+
+| Also, on ba1637a0, one run each | Sync, s | Limit |
+| --- | --- | --- |
+| a step of 4 MB; bfd7c2bb took 0.44 | 0.46 | 0.33 |
+| 16 relays a site, whose measured capacities allow 2.40; bfd7c2bb took 5.2, 9.7 and 8.7 on the first table's machines | 4.13 4.27 3.62 | 3.6 |
+| three steps with no fault | 3.04 3.31 2.51 | |
+| then a relay dies; a host is hogged; a tenth of the relays die; the leads pause | 2.62; 2.74; 2.99; 3.00 | 0.6 more, for the tenth |
+
+`braid why` answered in 1.4 to 2.6 s, and named the starved host in the slow steps. Its times were within about 0.1 s of the separate meter's, but for one step: 3.70 against 4.05.

@@ -337,7 +337,7 @@ def only_the_caller_launches_nccl():
     """With two ranks at each site, whose Gloo groups stand in for NCCL's."""
     native_group, of_nccl = _compat.groups.native_group, []
 
-    def recorded(store, rank, size, timeout, nccl):
+    def recorded(store, rank, size, timeout, nccl, nccl_options=None):
         group = native_group(store, rank, size, timeout, False)
         of_nccl.extend([group] * nccl)
         return group

@@ -158,4 +158,5 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions
+- [check-of-custody.md](check-of-custody.md): an independent attempt to break the table of reports, heirs and `KeepPlace`
 - [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit

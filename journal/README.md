@@ -27,7 +27,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [shares.md](shares.md): overlapping jobs' detours, and a design for weights
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
-- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little
+- [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level
+- [swings.md](swings.md): links that swing or blink, and why finding rises sooner gained nothing
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [reordering.md](reordering.md): lanes measure how far packets are overtaken
@@ -155,6 +156,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
 - [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
 - [check-of-run-once.md](check-of-run-once.md): an independent attempt to break the client that runs a script once
+- [check-of-unequal-sites.md](check-of-unequal-sites.md): an independent attempt to break unequal sites, global batches and checkpoints across disks
 - [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions

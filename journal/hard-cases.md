@@ -34,3 +34,25 @@ No limit holds in all three runs. `hot-shards`, `swings`, `metros`, `eight`, `fr
 ## Not explained
 
 One step of `larkspur` took 9.39 s on an idle machine. Its record was not kept, and 30 later steps had none like it.
+
+## After adders, credit by reckoning, bursts and swings
+
+8b6c92a5, alternately with bfd7c2bb. Every step that ended was verified. **The machine's own host took 11 to 25% of the cores in all but the last run,** and more from bfd7c2bb, so only large gaps count.
+`larkspur` and `eight` ran alone, and the rest four at a time. A star marks a run in which the emulator fell behind. Three of bfd7c2bb's first were cut off, and are means of the steps that ended.
+
+| Scenario | Least | Limit | bfd7c2bb | After |
+| --- | --- | --- | --- | --- |
+| `larkspur` | 1.63 | 2.2 | 2.44\*, 2.92\*, 2.52\* | 2.41, 2.54\*, 2.36 |
+| `eight`, five steps | 2.60 | 3.3 | 4.66, 4.48, 4.56 | 4.16\*, 3.82, 4.11 |
+| `swings` | 2.67 | 5.4 | 10.35, 11.30\*, 10.49 | 8.76\*, 9.09, 8.33 |
+| `full-relays-wide` | 1.76 | 2.7 | 11.41, 13.62\*, 12.67 | 3.82, 3.55, 3.50 |
+| `blinking-link-of-six` | 1.35 | 2.3 | 6.81\*, 5.18\*, 5.89 | 2.40, 2.92, 2.40 |
+| `relay-only-site-1g` | 1.90 | 2.4 | 9.60\*, 10.50\*, 9.22 | 2.50, 2.78, 2.34 |
+| `metros` | 1.29 | | cannot read it | 3.72\*, 3.43, 2.70 |
+| `full-hosts` | 3.43 | 4.3 | 18.63\*, 10.17\*, 6.32 | 6.79, 13.77\*, 5.22 |
+| `two-slow-hosts` | 2.59 | 3.4 | 15.18\*, 7.48\*, 7.27 | 4.13, 8.75\*, 3.48 |
+| `noisy-tenth` | 1.6 | 2.5 | 10.48\*, 6.21\*, 3.83 | 4.33, 6.73\*, 3.19 |
+| `hot-shards` | 1.29 | 1.9 | 12.49\*, 5.09\*, 3.64 | 3.14, 6.95\*, 2.38 |
+
+The last four say nothing but for the third run. [Full cards](full-cards.md) and [adders](adders.md) have them on an idle machine.
+`full-relays-wide` is slower than the 3.1 to 3.2 above, even in the quiet run; that is not traced. The worst step of `eight` is still 6 s.

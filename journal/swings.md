@@ -88,3 +88,16 @@ In virtual time such a link was called shared in 2 runs of 8, and is now in none
 - The forecast is learnt from all links together. A few that swing among many steady ones get little more window.
 - `full-relays-wide` gains nothing: 3.16 s in the simulator, against 3.18. `blinking-link` has no other link to turn to, and was not timed again.
 - A wrong fall from machines that stall is undone only if the arrivals then exceed 2.5 times it.
+
+## A stalled relay is no fall
+
+`TestStarvedMachinesKeepTheirLinksCapacity` failed once these changes were merged. I suspected the squeeze and the level, and was wrong: it failed with either switched off, and on 10 of 120 seeds both before and after them.
+A log of every fall showed an older rule. A long queue that grows fast makes a link forget its capacity, and a relay that stalls leaves such a queue: one sample took 1.9 MB/s to 0.3.
+
+| While the relays at a link's ends are noisy | Seeds that fail, of 120 |
+| --- | --- |
+| the rule holds | 10 |
+| such a sample counts as full, but nothing is forgotten | 6 |
+| **the rule is off,** as the squeeze already is | 1 |
+
+The price is that a link which shrinks behind full relays is followed only by the ordinary mean. That was not timed alone, and the last seed is not traced.

@@ -307,7 +307,8 @@ func (l *Link) learn(s sample) {
 	// Otherwise a trickle's arrivals are no measure of the link.
 	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
 	// But a link that has shrunk is full at far less than its old rate, and what was known of it is then worth little.
-	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter {
+	// A relay that stalls leaves just such a queue.
+	if l.mode == own && l.queue > l.part.queue+2*longQueue+l.jitter && l.ends.noise < noQueue {
 		full = full || (!wasEmpty && s.sent > 2*restShare*s.ordered)
 		if full && l.growth > s.span+3*l.jitter {
 			l.averaged = s.span

@@ -41,3 +41,10 @@ Python starts with the tests in `python/tests/longest.txt`. The simulator's seed
 These are from separate runs. CPU is the limit now, and Python and the simulator use most of it.
 
 **What failed.** Beside other work, at a load of 200 to 450, `test_starts`, `test_ray` and `test_versions` ran out of time. `TestAFinishingForwarderEmptiesItsBacklog` failed there too; it passes alone, and was not traced.
+
+## Two wrong diagnoses
+
+The whole run on 3e92274a took 19 minutes, and failed in two tests of `e2e/lab`. Both had passed in the run before, and pass on an idle machine. Neither is traced, and neither test was changed.
+
+- `TestASickRelayIsNamed`, with 5% loss: a host of that site was called slow from 1.7 s on, and the relay was named only at 5.6 s. `weighHost` may take the lossy relay's own connection for a choked host.
+- `TestASmallMTUThatTheKernelKnowsOfIsNoBlackHole`: after the second fall of the MTU, a trial found TCP four times as fast as UDP. Lanes stayed on TCP, so `mtu_too_small` was never said.

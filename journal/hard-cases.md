@@ -56,3 +56,5 @@ One step of `larkspur` took 9.39 s on an idle machine. Its record was not kept, 
 
 The last four say nothing but for the third run. [Full cards](full-cards.md) and [adders](adders.md) have them on an idle machine.
 `full-relays-wide` is slower than the 3.1 to 3.2 above, even in the quiet run; that is not traced. The worst step of `eight` is still 6 s.
+
+3e92274a was then timed on a quiet machine: [its figures](../docs/performance.md#beside-the-least-time). `larkspur` took 2.41, 2.34 and 2.36 against 2.41, 2.38 and 2.36, which is no gain. The first step of `full-hosts` took 5.0 to 7.0 s, and later ones 4.7 to 5.3.

@@ -5,6 +5,7 @@
 | [About one in 10,000 new seeds of the simulator fails](bugs/seeds-that-fail.md) | A seed's verdict changes with any change of timing |
 | [Jobs stall on cores that are far overloaded](host-capacity.md), and [a step once took 9 s on idle ones](hard-cases.md#not-explained) | Neither was traced |
 | [A site's only relay that carries under 460 kB/s is not measured](full-relays.md) | No test was written |
+| [A healthy host was called slow, and lanes left UDP after a fall of the MTU](ci.md#two-wrong-diagnoses) | Each was seen once, under load, in a test that otherwise passes |
 | [A rank vanished after a pause](bugs/rank-vanished-after-a-pause.md) | It was seen once |
 | [A fixed job hung after every fault had healed](bugs/wait-for-relays-named-at-one-site.md) | It was seen once |
 | [`TestAnUplinkIsFollowedAsItChanges -seed 96` has failed](bugs/small-packets-keep-a-link-in-use.md) | It is one seed of 100, and has not been traced |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -116,7 +117,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
+		onLinks := pace * (2*latency + lookahead + xLook + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -307,3 +308,5 @@ func (a *Attempt) ringOrder() []int {
 	}
 	return a.ring
 }
+
+var xLook = xp.D("LOOK", 0)

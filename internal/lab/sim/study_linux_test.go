@@ -68,6 +68,7 @@ func TestStudy(t *testing.T) {
 		}
 	}
 	got.print()
+	printLine()
 	if *studyAgainst != "" {
 		got.compare(t, before)
 	}

@@ -126,6 +126,7 @@ type Link struct {
 	mustered  int // see Muster
 
 	ends  ends
+	rise  rise
 	proof proof
 	level level
 	slump slump

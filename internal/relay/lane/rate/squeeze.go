@@ -117,6 +117,7 @@ func (l *Link) learnArrivals() {
 		return
 	case squeezed && l.yields() && arriving < fallen*l.capacity && arriving > leastPulsing:
 		*s = slump{from: l.capacity, at: now, looks: 1}
+		l.surprised()
 		l.setCapacity(arriving)
 	default:
 		return

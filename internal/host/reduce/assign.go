@@ -117,7 +117,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead + xLook + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
+		onLinks := pace * (2*latency + lookahead + xLook + time.Duration(xAhead*float64(j.scheduler.Ahead(now)))).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -259,7 +259,7 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
-			return o.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
+			return o.nameAdders(f, f.fit(j.spine(now, j.scheduler.Next(now, cfg.Reproducible)), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how

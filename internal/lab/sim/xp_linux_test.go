@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/xp"
 )
 
@@ -44,6 +45,15 @@ func (s *script) timeline(peak func(from, to int) float64) (stop func()) {
 				if l.capacity < peak(from, to)/2 {
 					k = 4
 				}
+				if at := s.now - began; at > 500*time.Millisecond && at < 4*time.Second && l.foresee(s.now-400*time.Millisecond) == l.capacity {
+					busy := 0
+					for _, h := range s.hostAt[from] {
+						if h.process.host.core.Wait(mesh.Site(to)) > 0 {
+							busy++
+						}
+					}
+					xp.Note(fmt.Sprint("link low=", k/4, " wide=", peak(from, to) > 7e6, " hosts waiting ", busy), r/l.capacity)
+				}
 				bel := min(row.Links[to].Capacity/0.93, l.capacity)
 				b[k] += l.capacity
 				b[k+1] += bel
@@ -63,6 +73,7 @@ func (s *script) timeline(peak func(from, to int) float64) (stop func()) {
 }
 
 func printLine() {
+	xp.Print()
 	for i, b := range line.b {
 		if b[11] > 0 {
 			fmt.Printf("%4.1f n %3.0f | high: believed %.2f carried %.2f backlog %.2f | low: believed %.2f carried %.2f backlog %.2f | unassigned %4.1f outstanding %4.1f\n", float64(i)/2, b[11]/10,

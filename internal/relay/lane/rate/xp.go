@@ -32,3 +32,4 @@ var (
 	xOver   = xp.F("OVER", 1.3)
 	xBudget = xp.B("FREE")
 )
+var xEarly, xNoLevel = xp.B("EARLY"), xp.B("NOLEVEL")

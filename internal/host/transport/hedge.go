@@ -20,6 +20,11 @@ func hedge(t *Transport, now time.Time, o *outbox) {
 	if xHedge == 0 {
 		return
 	}
+	for _, other := range t.outboxes {
+		if xIdle && other.queues[wire.Collective][Edge].Len() > 0 {
+			return
+		}
+	}
 	r := t.atlas.Last(o.to)
 	for _, p := range r.Paths {
 		for i := range p.Flights.Len() {
@@ -53,3 +58,4 @@ func hedge(t *Transport, now time.Time, o *outbox) {
 		}
 	}
 }
+var xIdle = xp.B("HIDLE")

@@ -54,6 +54,16 @@ func (s *script) timeline(peak func(from, to int) float64) (stop func()) {
 					}
 					xp.Note(fmt.Sprint("link low=", k/4, " wide=", peak(from, to) > 7e6, " hosts waiting ", busy), r/l.capacity)
 				}
+				if at := s.now - began; at < 5*time.Second {
+					age := time.Duration(0)
+					for age < time.Second && l.foresee(s.now-age-200*time.Millisecond) == l.capacity {
+						age += 200 * time.Millisecond
+					}
+					xp.Note(fmt.Sprintf("belief low=%d age %.1f", k/4, age.Seconds()), row.Links[to].Capacity/0.93/l.capacity)
+					if row.Links[to].Whole > 0 {
+						xp.Note("shared", 1)
+					}
+				}
 				bel := min(row.Links[to].Capacity/0.93, l.capacity)
 				b[k] += l.capacity
 				b[k+1] += bel

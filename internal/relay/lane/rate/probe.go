@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -256,6 +257,10 @@ func (l *Link) learnProbe(s *slot) {
 	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
 	if xRise && l.plain() && p.LeadIn == probeLeadIn {
 		l.rise.found = rate
+		if l.rise.what != "" {
+			xp.Note("probe "+l.rise.what+map[bool]string{true: " hit", false: " miss"}[rate > 1.5*l.rise.from], rate/l.rise.top)
+			l.rise.what = ""
+		}
 		p.again = !filled && rate > slowedShare*p.Rate && !l.level.wavers() && rate < 2*max(l.trunk.Sized, l.peak) && (rate > l.capacity*1.1 || l.capacity > surpriseGain*before)
 		if l.capacity > surpriseGain*before || l.capacity < before/surpriseGain {
 			l.surprised()

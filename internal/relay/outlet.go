@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -138,7 +137,7 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	case patient(f) && o.asideMemory < maxQueued:
 		fw.credit(now, c, o, f)
 		o.pushAside(now, f)
-	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > xWait:
+	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
 		fw.credit(now, c, o, f)
 		fw.drop(now, f, Congested)
 	case !o.affords(now, f):
@@ -357,7 +356,7 @@ func (o *Outlet) follow(width int, pace mesh.Pace) {
 func (o *Outlet) tick(now time.Time) {
 	for class := range wire.Class(wire.Classes) {
 		o.tickSiding(now, class)
-		q, limit := &o.queues[class], xWait
+		q, limit := &o.queues[class], maxWait
 		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
 			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
 		}
@@ -408,4 +407,3 @@ func (o *Outlet) endsWait() time.Duration {
 	}
 	return o.ends.Queue/2 + time.Duration(wire.ChunkSize/o.ends.Capacity*float64(time.Second))
 }
-var xWait = xp.D("WAIT", 400)

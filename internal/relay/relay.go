@@ -31,7 +31,6 @@ const (
 
 // Config is what a relay is told. Of it, Reconfigure can change Relays, Policies and Uplink, and Widen Sites.
 type Config struct {
-	Truth func(mesh.Site) float64
 	Site     mesh.Site
 	ID       uint8
 	Sites    int

@@ -75,10 +75,6 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)
-		if ld.cfg.Truth != nil {
-			control.Say(int(ld.cfg.Site)*10+int(to), ld.cfg.Truth(to))
-			control.Tell(ld.cfg.Truth(to))
-		}
 		link = control.Describe(payload)
 	} else {
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -50,7 +49,7 @@ func (s *swings) forecast(now time.Time, net *network, busy bool) {
 	} else {
 		s.kept = nil
 	}
-	back := min(max(xRet*s.returns/(s.gaps+swingPrior*max(s.count, 1)), 0), 1)
+	back := min(max(s.returns/(s.gaps+swingPrior*max(s.count, 1)), 0), 1)
 	for l, mean := range s.mean {
 		if c := &net.capacity[l]; mean > 0 {
 			*c = min(*c+back*(mean-*c), mostReturn**c)
@@ -96,4 +95,3 @@ func (s *swings) compare(net *network) {
 func (s *swings) ahead() time.Duration {
 	return min(time.Duration(max(s.changes/max(s.count, 1)-calmChanges, 0)*float64(aheadGain)), mostAhead)
 }
-var xRet = xp.F("RET", 1)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -117,7 +116,7 @@ func (a *Attempt) assign(now time.Time) {
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
-		onLinks := pace * (2*latency + lookahead + xLook + time.Duration(xAhead*float64(j.scheduler.Ahead(now)))).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
+		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -259,7 +258,7 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
-			return o.nameAdders(f, f.fit(j.spine(now, j.scheduler.Next(now, cfg.Reproducible)), float64(sl.size)), float64(sl.size))
+			return o.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
@@ -308,5 +307,3 @@ func (a *Attempt) ringOrder() []int {
 	}
 	return a.ring
 }
-
-var xLook = xp.D("LOOK", 0)

@@ -64,7 +64,6 @@ type Attempt struct {
 	told         telling
 	asking       asking
 	handing      handing
-	diversions diversions
 
 	// At an adder.
 	adding map[addedOp]*Op
@@ -135,7 +134,6 @@ func (a *Attempt) Advance(now time.Time) {
 	a.followCapacity(now)
 	a.askSiblings(now)
 	a.assign(now)
-	a.divert(now)
 	a.review(now)
 	a.sendBatches(now)
 }

@@ -21,8 +21,6 @@ const (
 	kindAskRoom             // member to sibling: how much could you add for me? See siblings.go
 	kindRoom                // the answer
 	kindSiblings            // member to leader: a serial, and what my siblings have answered
-	kindElsewhere
-	kindPassOn
 	kinds
 
 	headSize = wire.MessageOverhead + 62

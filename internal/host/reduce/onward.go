@@ -62,7 +62,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 				at += lastResort
 			case priced && j.dearer(now, newest, rank, int(sl.trees.Spread[rank])):
 				at += toll + draining + dearToll
-			case newest == j.rank && toll == xToll && j.host.sender.Idle(j.sites[rank]):
+			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
 			default:
 				at += toll + draining
@@ -96,7 +96,7 @@ func (j *Job) toll(sl *slice) float64 {
 	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
 		return math.Inf(1)
 	}
-	return xToll
+	return usualToll
 }
 
 // dearer reports whether a result costs more to send to a rank from one holder than from its planned parent.

@@ -121,10 +121,6 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return transport.Used
 	case kindCapacity, kindRoom, kindSiblings: // Admit has taken it
 		return transport.Used
-	case kindElsewhere:
-		return o.takeElsewhere(now, m)
-	case kindPassOn:
-		return o.takePassOn(now, m)
 	case kindFault:
 		return o.takeFault(now, m)
 	case kindOpening:

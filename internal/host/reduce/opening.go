@@ -129,7 +129,7 @@ func (o *Op) offerOpening(now time.Time) {
 	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
 	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
 	for i := range count {
-		planned := j.spine(now, whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count])
+		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
 		share.Trees = append(share.Trees, o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))
 	}
 	encoded := share.Append(nil)

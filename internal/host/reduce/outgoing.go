@@ -2,12 +2,10 @@ package reduce
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -35,13 +33,6 @@ type outgoing struct {
 	head    [headSize + codec.MaxHead]byte
 	size    int  // of its chunk
 	work    int  // that it counts for in the step's unheard
-	left bool
-	leaving func(time.Time)
-	made, sent time.Time
-	what string
-	number int
-	slice *slice
-	rank int
 	handed  bool // it is an input for an adder: see handing.go
 }
 
@@ -111,12 +102,9 @@ func (a *Attempt) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
-		a.now, out.left, out.sent = now, true, now
+		a.now = now
 		out.Urgent = a.atTail()
 		a.job.chunks++
-		if out.leaving != nil {
-			out.leaving(now)
-		}
 		a.firstSent = cmp.Or(a.firstSent, now)
 	}
 }
@@ -125,16 +113,6 @@ func (out *outgoing) Sending(now time.Time) {
 func (out *outgoing) Acked(now time.Time) {
 	a := out.attempt
 	a.unheard -= out.work
-	if out.what != "" {
-		xp.Note("queue "+out.what, out.sent.Sub(out.made).Seconds())
-		xp.Note("flight", now.Sub(out.sent).Seconds())
-		if xTrace {
-			fmt.Printf("T %d/%d %s %d>%d made %.2f sent %.2f acked %.2f %s\n", a.job.host.sender.Self().ID, out.number, out.what, a.job.rank, out.To.Site, out.made.Sub(a.begun).Seconds(), out.sent.Sub(a.begun).Seconds(), now.Sub(a.begun).Seconds(), out.Log)
-		}
-	}
-	if out.slice != nil {
-		out.slice.holders = out.slice.holders.With(mesh.Site(out.rank))
-	}
 	if out.work > 0 && len(a.waiting) > 0 {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}
@@ -155,4 +133,3 @@ func (out *outgoing) release() {
 	}
 	out.held = nil
 }
-var xTrace = xp.B("TRACE")

@@ -27,7 +27,6 @@ type slice struct {
 	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []arrival     // by sender, until summed
 	result   *arrival      // if it came before the trees
-	holders, elsewhere mesh.SiteSet
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
@@ -176,7 +175,6 @@ func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 		return
 	}
 	sl.finished, sl.onward = true, in.ranks
-	sl.holders |= mesh.SetOf(mesh.Site(in.from), mesh.Site(sl.trees.Root))
 	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
 	o.giveDst(t, i)
 	t.inputs = append(t.inputs, *in)
@@ -242,19 +240,22 @@ func (o *Op) makeTotal(t *Task, i int) {
 func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
 	j, sl := o.attempt.job, o.slice(i)
 	ranks = mesh.SetOf(mesh.Site(j.rank))
-	below := sl.below(j.rank)
 	for rank := range j.sites {
+		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
 		if rank == j.rank || !sl.holds(rank) {
+			if child {
+				return nil, 0, false
+			}
 			continue
 		}
 		m := &sl.partials[rank]
-		if m.ranks&^below != 0 || m.trees != sl.trees.Hash || m.ranks&ranks != 0 {
+		if !child || m.trees != sl.trees.Hash || m.ranks&ranks != 0 {
 			o.broken(now, rank, i, "a partial sum came by another tree")
 			return nil, 0, false
 		}
 		children, ranks = append(children, rank), ranks|m.ranks
 	}
-	return children, ranks, ranks|sl.elsewhere == below
+	return children, ranks, true
 }
 
 // spread passes on a result that is now in dst, if others are to have it.
@@ -272,7 +273,6 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	a, j, sl := o.attempt, o.attempt.job, o.slice(i)
 	j.shrinkage.note(sl.size, out.size())
-	sl.holders = sl.holders.With(mesh.Site(j.rank))
 	onward := o.divide(now, sl)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
@@ -284,9 +284,8 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 			if down.ranks.Len() > 1 {
 				o.toAdder(now, &down, rank)
 			}
-			yield := xLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
+			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
 			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
-			o.mayDivert(now, sent, &down, rank)
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				a.unheard += sent.work

@@ -238,7 +238,6 @@ func (t *Task) sendOn(now time.Time) {
 		o.toAdder(now, &up, parent)
 		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
 		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
-		o.mayDivert(now, sent, &up, parent)
 		if o.onlyFeeds() {
 			sent.work = o.spec.work(sl.size)
 		}

@@ -211,10 +211,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
 			continue
 		}
-		if choosy && p.Capacity < xChoosy*r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
+		if choosy && p.Capacity < r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
 			continue
 		}
-		if arrival := p.Delay + time.Duration(xDB*float64(p.Backlog)); arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/ways"
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -63,15 +61,6 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 	p, relay := w.Path, w.Relay
 	h := wire.Header{Class: m.Class, Flags: wire.Turn(w.Turn), Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.Sites}
 	again := m.sent
-	if m.Class == wire.Collective {
-		xp.Note(fmt.Sprint("send again ", again, m.resend, " hops ", len(p.Sites)-1), 0)
-		if xTrace {
-			if !again {
-				m.at = now
-			}
-			m.Log += fmt.Sprintf("%v+%.2f(%v) ", p.Sites, now.Sub(m.at).Seconds(), m.resend)
-		}
-	}
 	m.sent = true
 	if again {
 		m.Urgent = true
@@ -285,7 +274,6 @@ func (t *Transport) tickFlights(now time.Time) {
 		t.enqueue(now, m)
 	}
 	for _, o := range t.outboxes {
-		hedge(t, now, o)
 		for _, p := range t.atlas.Last(o.to).Paths {
 			for range p.Flights.Len() {
 				f := t.aloft(p.Flights.At(0))
@@ -356,4 +344,3 @@ func (t *Transport) timedOut(now time.Time, f *flight) {
 
 // Quiet reports whether nothing is in flight, and no acknowledgement is owed.
 func (t *Transport) Quiet() bool { return len(t.flights) == 0 && len(t.acking) == 0 }
-var xTrace = xp.B("TRACE")

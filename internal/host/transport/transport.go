@@ -91,8 +91,6 @@ type Message struct {
 	// Edges, if set, may give the chunk paths of its job's own. It takes them in any mode, unless it is Planned and the controller has routes for it.
 	Edges ways.Edges
 
-	Log string
-	at time.Time
 	done      bool
 	sent      bool
 	resend    mesh.Resend // why it is to be sent again

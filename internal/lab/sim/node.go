@@ -95,7 +95,7 @@ func (p *process) startRelay(relays []uint8) {
 		w.remount(p.machine)
 	}
 	desk := p.openDesk()
-	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Policies: w.policies[p.site], Uplink: w.stated[p.site], Desk: desk, Truth: w.truth(p.site)}, p.now())
+	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Policies: w.policies[p.site], Uplink: w.stated[p.site], Desk: desk}, p.now())
 	p.relay = &relayNode{core: core, desk: desk, pairings: make([]*pairing, w.sites())}
 	p.drive(core)
 	p.attachAll(func(id uint8, port access.Port) { core.AttachSibling(p.now(), id, port) },

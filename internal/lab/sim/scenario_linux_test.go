@@ -203,12 +203,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 		var took time.Duration
 		spent := s.spent()
 		if sc.Job.Bytes > 0 {
-			stop := s.timeline(func(from, to int) float64 {
-				i, _ := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name)
-				return sc.Links[i].Mbps.Peak() * bytesPerMbit
-			})
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
-			stop()
 		} else {
 			took, floorS = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
 			job.summed = s.now

@@ -68,7 +68,6 @@ func TestStudy(t *testing.T) {
 		}
 	}
 	got.print()
-	printLine()
 	if *studyAgainst != "" {
 		got.compare(t, before)
 	}

@@ -63,7 +63,7 @@ func (v *level) hold(capacity float64) float64 {
 // learnLevel takes a sample that took span to arrive.
 func (l *Link) learnLevel(s sample, span time.Duration, full bool) {
 	v := &l.level
-	if (xNoLevel && l.swinging()) || l.mode == shared || l.mode == starting || l.spare() || l.capacity < leastPulsing {
+	if l.mode == shared || l.mode == starting || l.spare() || l.capacity < leastPulsing {
 		*v = level{changed: l.mode != starting}
 		return
 	}

@@ -126,7 +126,6 @@ type Link struct {
 	mustered  int // see Muster
 
 	ends  ends
-	rise  rise
 	proof proof
 	level level
 	slump slump
@@ -262,9 +261,6 @@ func (l *Link) Pace(width int) mesh.Pace {
 // gain returns the ratio of rate to capacity.
 func (l *Link) gain() float64 {
 	target, now := targetQueue, l.trunk.Clock
-	if l.slumped() && l.mode == own {
-		target = xStand
-	}
 	trips := float64(l.calm) / float64(l.feedbackTime())
 	// If the link is full after all, the first round adds no more than the target to its queue.
 	haste := deepHaste*(math.Exp2(trips)-1) + min(deepHaste, float64(targetQueue)/float64(l.feedbackTime()))
@@ -304,9 +300,6 @@ func (l *Link) learn(s sample) {
 	s = l.excuse(s)
 	wasEmpty := l.empty()
 	span := s.span + l.learnQueue(s)
-	if !wasEmpty && l.empty() && s.timed && s.fed() {
-		l.rise.drop = -l.growth - scale(s.span, max(1-s.sent/s.span.Seconds()/l.capacity, 0))
-	}
 	overflowed := l.learnLoss(s)
 	l.testSlump(s)
 	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.

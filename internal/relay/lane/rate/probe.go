@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -52,7 +51,6 @@ type Budget struct {
 
 	askedAt time.Duration
 	answer  bool
-	movedAt time.Duration
 }
 
 // Earn takes bytes of chunks that the site has sent.
@@ -124,7 +122,7 @@ func (l *Link) considerProbe() {
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
-	case p.again || l.riseDue() || l.probeDue():
+	case p.again || l.probeDue():
 		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
 	default:
@@ -154,23 +152,9 @@ func (l *Link) firstProbe() mesh.Probe {
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
 	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
-	turn := l.trunk.Turn
-	if xRise && l.plain() {
-		switch {
-		case l.probe.again:
-			rate = firstGain * max(l.rise.found, l.capacity)
-		case l.capacity < l.rise.top/surpriseGain && (l.trunk.Busy || l.rise.moved):
-			rate = min(max(xOver*l.rise.top, mostGain*l.capacity), 9*l.capacity)
-		case l.trunk.Busy && !l.rise.moved:
-			rate = max(rate, xBlind*l.capacity)
-		}
-		if l.trunk.Busy {
-			turn = 0
-		}
-	}
 	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
-	return mesh.Probe{Slot: int64(turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
+	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
 }
 
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
@@ -216,15 +200,6 @@ func (l *Link) learnProbe(s *slot) {
 		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
 		return
 	}
-	if xRise && l.mode == own {
-		l.rise.sureAt = l.trunk.Clock
-		if l.rise.urgent && rate > 2*l.level.rate {
-			l.level = level{changed: true}
-		}
-		if s.Timed {
-			l.reported, l.calm = s.Queue, 0
-		}
-	}
 	switch {
 	case l.peak > 0 && s.Sent+l.history.at(p.Slot-1).Sent == 0: // the link has carried work, and a stopped machine has slept through this
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
@@ -255,20 +230,6 @@ func (l *Link) learnProbe(s *slot) {
 		p.failures++
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
-	if xRise && l.plain() && p.LeadIn == probeLeadIn {
-		l.rise.found = rate
-		if l.rise.what != "" {
-			xp.Note("probe "+l.rise.what+map[bool]string{true: " hit", false: " miss"}[rate > 1.5*l.rise.from], rate/l.rise.top)
-			l.rise.what = ""
-		}
-		p.again = !filled && rate > slowedShare*p.Rate && !l.level.wavers() && rate < 2*max(l.trunk.Sized, l.peak) && (rate > l.capacity*1.1 || l.capacity > surpriseGain*before)
-		if l.capacity > surpriseGain*before || l.capacity < before/surpriseGain {
-			l.surprised()
-			p.budget.bytes += p.Rate * (p.LeadIn + p.Length).Seconds()
-			l.bucketUntil, l.bucket = 0, 0
-		}
-	}
-	l.rise.urgent = l.rise.urgent && p.again
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
 		p.next = l.trunk.Clock + max(probeEvery, s.Queue)

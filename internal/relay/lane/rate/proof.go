@@ -29,12 +29,6 @@ func (l *Link) credible(rate float64) float64 {
 	if l.hasBucket() {
 		return min(rate, max(l.proof.most, mostGain*leastPulsing))
 	}
-	if xRise && l.plain() && !l.level.wavers() && (rate <= l.rise.top || l.rise.urgent) {
-		return rate
-	}
-	if xRise && l.plain() && !l.level.wavers() {
-		return min(rate, max(proofGain*l.proof.most, mesh.AssumedCapacity, l.trunk.Sized/4, l.rise.top))
-	}
 	// One bad lane can spoil a link's first measure, and work would take many steps to show a quarter of what its trunk was sized for.
 	return min(rate, max(proofGain*l.proof.most, mesh.AssumedCapacity, l.trunk.Sized/4))
 }

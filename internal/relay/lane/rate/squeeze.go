@@ -96,7 +96,7 @@ type slump struct {
 // pass it, and is found by the queue that they meet as work begins. A shaper squeezes a link that wavers all the time.
 func (l *Link) yields() bool {
 	alone := !l.part.pressed && l.part.queue == 0 && l.ends.noise < noQueue
-	return alone && l.mode == own && !l.level.wavers() && (l.trunk.Clock-l.idleAt > slowMemory+l.feedbackTime() || (xEarly && l.swinging()))
+	return alone && l.mode == own && !l.level.wavers() && l.trunk.Clock-l.idleAt > slowMemory+l.feedbackTime()
 }
 
 // learnArrivals takes what the lanes say of their arrivals.
@@ -117,7 +117,6 @@ func (l *Link) learnArrivals() {
 		return
 	case squeezed && l.yields() && arriving < fallen*l.capacity && arriving > leastPulsing:
 		*s = slump{from: l.capacity, at: now, looks: 1}
-		l.surprised()
 		l.setCapacity(arriving)
 	default:
 		return

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/xp"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -295,8 +294,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 // shedRepairs gives back chunks that were largely lost when the link shrank. Mending them all could take seconds, in which
 // neither the table nor their hosts would know of them, while other links have room.
 func (s *Sender) shedRepairs(now time.Time) {
-	const shrunk = 1.5
-	longest := xShed
+	const longest, shrunk = 300 * time.Millisecond, 1.5
 	if s.rate.Capacity() < lane.Slow || s.now-s.shedAt < reportTime || s.rate.TimeFor(s.repairs.Len()*s.mtu.size) < longest {
 		return
 	}
@@ -544,4 +542,3 @@ func (s *Sender) report(now time.Time) {
 	s.crowded = advice.Crowded
 	s.rate.Follow(s.now, advice)
 }
-var xShed = xp.D("SHED", 300)

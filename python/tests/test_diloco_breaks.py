@@ -185,7 +185,8 @@ def test_sites_may_finish_at_different_iterations(sites, ends):
 
 
 def late(rank, finishes):
-    learner = Learner(network()).join(min_sites=2, options={"grace": 0.5})
+    patience = {} if finishes else {"patience": 20}  # a loss is said only after that, so it must be well short of a hang
+    learner = Learner(network()).join(min_sites=2, options={"grace": 0.5, **patience})
     with learner.diloco:
         for iteration in itertools.islice(learner.diloco.iterations(COUNT), 10):
             learner.learn(iteration, [learner.diloco.rank])

@@ -205,7 +205,7 @@ func (h *health) hostSubject(c *Client) mesh.Subject {
 func (h *health) weighHost(now time.Time, c *Client) {
 	wait, choked := access.Backlog(c.port)
 	alone := len(h.examiner.Patients()) == 0
-	roomy := h.examiner.Clear() && !h.gauge.Loaded() && !h.examiner.Unanswered(now)
+	roomy := h.examiner.Clear() && !h.gauge.Loaded() && !h.examiner.Unanswered(now) && !h.pulse.Lossy()
 	choked = choked && (roomy || (alone && h.fw.Hosts() == 1)) && !h.Sick()
 	if now.Sub(c.workAt) < workLife {
 		wait, choked = max(wait, c.ownLag.Wait), choked || (c.ownLag.Choked && h.queuedRelays() < 2)

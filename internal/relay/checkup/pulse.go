@@ -46,6 +46,9 @@ func (p *Pulse) Woke(late time.Duration) {
 // Resending reports whether any packet has been lost lately.
 func (p *Pulse) Resending(now time.Time) bool { return now.Sub(p.resentAt) < lossStale }
 
+// Lossy reports whether the relay loses packets to several peers. That chokes a connection, whatever its far end is like.
+func (p *Pulse) Lossy() bool { return p.vitals.Loss > accusedLoss }
+
 // Due reports whether it is time for a Sample.
 func (p *Pulse) Due(now time.Time) bool { return now.Sub(p.sampled) >= sampleEvery }
 

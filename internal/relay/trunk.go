@@ -81,6 +81,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 		link = control.Describe(1)
 	}
 	control.Compare(lanes.Rate, lanes.paced == 0, 2*lanes.bypassed >= lanes.active)
+	control.NoteAlone(2*lanes.alone > lanes.active && lanes.Rate > 0)
 	if udp, tcp, limited := control.LimitsUDP(); limited {
 		ld.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.UDPLimited, Subject: mesh.Subject{Role: mesh.LinksRole, Site: ld.cfg.Site}, Sites: mesh.SetOf(to),
 			Detail: fmt.Sprintf("to %s carry TCP much faster than UDP, so lanes use TCP (one carried %.0f Mbit/s against %.0f)", mesh.SitesMark, tcp*8/1e6, udp*8/1e6)})
@@ -121,7 +122,7 @@ type laneSum struct {
 	mesh.Link
 	working, active int
 	paced, full     int // of the active ones
-	bypassed        int // likewise
+	bypassed, alone int // likewise
 	sending         int // of those that stand by, and yet have chunks waiting
 	payload         float64
 	through         int64
@@ -159,6 +160,9 @@ func (ld *lead) sumLanes(now time.Time, to mesh.Site, width int, reports *siteRe
 		}
 		if feedback.Bypassed {
 			sum.bypassed++
+		}
+		if feedback.Alone {
+			sum.alone++
 		}
 		if feedback.Payload > 0 {
 			sum.paced++

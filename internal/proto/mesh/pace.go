@@ -52,6 +52,8 @@ const MaxSlots = 64
 type Feedback struct {
 	// Bypassed says that TCP's pings get past a queue in which the lane's packets wait.
 	Bypassed bool
+	// Alone says that TCP carries because UDP is down.
+	Alone bool
 
 	// Arriving is the rate at which its packets arrive just now. If it is Squeezed, the link holds them to that.
 	Arriving float64

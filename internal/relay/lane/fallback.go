@@ -121,6 +121,7 @@ func (g gate) Report(now time.Time, s State) Advice {
 		g.set(&g.preferredUp, s.Up)
 	} else {
 		c.noteTCP(now, s, g.secondUp.Swap(s.Up) && !s.Up)
+		s.Feedback.Alone = !g.preferredUp.Load()
 	}
 	g.set(&g.blocked, c.blocked(now))
 	g.set(&g.watched, c.pingEvery(now) > 0)

@@ -34,6 +34,7 @@ type ways struct {
 	policed, worked    time.Duration // work under a policer, and in this stage
 	vain               time.Duration // likewise, that showed nothing
 	at, chosen, paused time.Duration // on the site's clock
+	alone              time.Duration // likewise: since when only TCP has worked; else 0
 
 	suspect  float64 // the capacity when a policer was first suspected; else 0
 	recent   float64 // the rate delivered
@@ -64,6 +65,20 @@ func (l *Link) Compare(delivered float64, overTCP, bypassed bool) {
 		w.begin(l.capacity, bypassGain)
 	case !l.pulsing(): // beside tenants, the operator's share is the limit
 		l.watchForPolicer(elapsed)
+	}
+}
+
+// NoteAlone takes whether TCP is delivering while UDP is down. If that lasts, UDP's last capacity was that of a failure
+// and not of a limit, so a trial or a choice that rests on it is dropped. Call it after Compare.
+func (l *Link) NoteAlone(alone bool) {
+	w, now := &l.ways, l.trunk.Clock
+	switch {
+	case !alone:
+		w.alone = 0
+	case w.alone == 0:
+		w.alone = now
+	case now-w.alone > trialTime/2:
+		*w = ways{at: now, paused: now}
 	}
 }
 

@@ -117,3 +117,22 @@ func TestWhatTCPCarriesOutsideATrialCountsForNothing(t *gotest.T) {
 		t.Error("it chose TCP")
 	}
 }
+
+// As when the MTU falls too low: UDP's capacity collapses, TCP wins a trial, and only then is UDP found to be down.
+func TestAChoiceMadeAsUDPFailedIsDropped(t *gotest.T) {
+	for down, kept := range map[time.Duration]bool{0: true, trialTime / 4: true, trialTime: false} {
+		l := NewLink(mesh.Link{}, new(Budget))
+		for ; l.trunk.Clock < time.Minute; l.trunk.Clock += decideTime {
+			overTCP := l.ways.present == mesh.OverTCP
+			l.capacity, l.mode, l.fullAt = 1e6, own, l.trunk.Clock
+			if overTCP {
+				l.capacity = 4e6
+			}
+			l.Compare(l.capacity, overTCP, l.trunk.Clock == 10*time.Second)
+			l.NoteAlone(l.trunk.Clock >= 30*time.Second && l.trunk.Clock < 30*time.Second+down)
+		}
+		if _, _, chosen := l.LimitsUDP(); chosen != kept {
+			t.Errorf("after UDP was down for %v, it is said to be limited: %v", down, chosen)
+		}
+	}
+}

@@ -145,8 +145,9 @@ def penalties():
     for options in [{}, *[{"offload_policy": CPUOffloadPolicy()}] * (DEVICE == "cuda")]:
         model = sharded(mesh, **options)
         sync, weights = braid.torch.hsdp(model), list(model.parameters())
-        for is_early, holds in itertools.product((True, False), repeat=2):
-            sync.iteration((len(options), is_early, holds))
+        for when, holds in itertools.product(("early", "late", "mixed"), (True, False)):
+            is_early = when == "early" or (when == "mixed" and RANK < SHARDS)  # as when a GPU's thread races with the CPU's
+            sync.iteration((len(options), when, holds))
             model.zero_grad()
             for seed in range(3):
                 model.set_requires_gradient_sync(seed > 0 or not holds)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from typing import Any
@@ -16,6 +17,7 @@ NO_PASS = -1
 _thread = threading.local()  # its "is_nested" says that its last pass was begun inside another
 _under_way: set[object] = set()  # an item for each pass, of any thread
 _outermost: dict[int, list[Callable[[bool], None]]] = {}  # by thread, what to call once its outermost pass has ended
+_watchers: weakref.WeakKeyDictionary[Any, Callable[[Any], None]] = weakref.WeakKeyDictionary()  # see before_each_pass()
 
 
 def backward_pass() -> int:
@@ -70,6 +72,8 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
             _thread.is_nested = not is_outermost
             if is_outermost:
                 _outermost[threading.get_ident()] = []
+                for watcher, method in list(_watchers.items()):
+                    method(watcher)
             result = run(*args, **kwargs)
             has_raised = False
             return result
@@ -85,6 +89,11 @@ def when_backward_raises(callback: Callable[[], None]) -> None:
                     ending.callback(end, has_raised)
 
     torch.autograd._engine_run_backward = running
+
+
+def before_each_pass(watcher: Any, method: Callable[[Any], None]) -> None:
+    """While the watcher lives, call its method before any outermost pass has added to a gradient. It needs when_backward_raises()."""
+    _watchers[watcher] = method
 
 
 def after_outermost_pass(callback: Callable[[bool], None]) -> bool:

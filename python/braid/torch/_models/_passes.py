@@ -59,10 +59,14 @@ class Passes:
         self.missed: set[object] = set()
         self._cleared: bool | None = True  # since the last. None if this rank cannot tell
 
-    @torch.no_grad()
     def look(self) -> None:
         looked_in, self._looked_in = self._looked_in, _compat.autograd.backward_pass()
-        if looked_in != self._looked_in and not self._cleared and all(map(is_clear, reversed(self._trained()))):
+        if looked_in != self._looked_in:
+            self.note_clearing()
+
+    @torch.no_grad()
+    def note_clearing(self) -> None:
+        if not self._cleared and all(map(is_clear, reversed(self._trained()))):
             # A shard of a rank's own may be all zeros, or empty, where another rank's is not.
             self._cleared = True if self._teams or all(parameter.grad is None for parameter in self._trained()) else None
 

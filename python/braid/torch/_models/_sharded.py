@@ -114,6 +114,8 @@ class Sharded:
 
     def __init__(self, units: Sequence[Unit], sync: Sync, teams: int = 0) -> None:
         self.passes = Passes(sync, teams, lambda: [each for unit in units for each in unit.parameters if each.requires_grad])
+        # A penalty on the weights may give them gradients before FSDP2 knows of the pass, and at some ranks only.
+        _compat.autograd.before_each_pass(self.passes, Passes.note_clearing)
         self._units, self._sync = units, sync
         self._holding: set[Unit] = set()
         self._held: dict[Unit, tuple[_Mark, _Mark]] = {}  # on a sharded parameter, and on a whole one

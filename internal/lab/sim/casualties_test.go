@@ -49,7 +49,7 @@ func runCasualties(seed uint64, log io.Writer) (Result, error) {
 
 	length := oneOf[time.Duration](r, 6, 12, 20) * time.Second
 	if w.chance(0.4) {
-		w.randomFaults(length)
+		w.draws.randomFaults(length)
 	}
 	for range oneOf(r, 1, 1, 2, 3) {
 		at, spread := w.between(0, length/2), oneOf(r, time.Millisecond, 100*time.Millisecond, 2*time.Second)
@@ -59,7 +59,7 @@ func runCasualties(seed uint64, log io.Writer) (Result, error) {
 			}
 		}
 		if w.chance(0.3) {
-			w.strike(w.between(0, length-1), w.between(0, length/2), oneOf(r, w.splitSites, j.useSpare))
+			w.strike(w.between(0, length-1), w.between(0, length/2), oneOf(r, w.draws.splitSites, j.useSpare))
 		}
 	}
 	return w.play(length)

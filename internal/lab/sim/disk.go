@@ -62,14 +62,17 @@ func (d *disk) load(contents panel.Memory) {
 	d.cached, d.synced = contents, contents
 }
 
+// disks spoils and inspects relays' disks.
+type disks struct{ *world }
+
 // backUp copies a relay's disk, so that it can come back old.
-func (w *world) backUp(m *machine) {
+func (w disks) backUp(m *machine) {
 	w.logf("%v's disk is copied", m)
 	m.disk.backup = m.disk.synced
 }
 
 // emptyDisk kills a relay, if it runs, and wipes its disk.
-func (w *world) emptyDisk(m *machine) {
+func (w disks) emptyDisk(m *machine) {
 	w.kill(m)
 	w.fault("%v gets an empty disk", m)
 	m.disk.load(panel.Memory{})
@@ -77,7 +80,7 @@ func (w *world) emptyDisk(m *machine) {
 
 // randomDisks has disks be slow or fail now and then, and some be old or empty when their relays restart. One relay's may be old,
 // or any number empty, which is the promises' limit. It draws only from r, and adds nothing to the faults that excuse an abort.
-func (w *world) randomDisks(r *rand.Rand, length time.Duration) {
+func (w disks) randomDisks(r *rand.Rand, length time.Duration) {
 	relays := slices.Concat(w.relayAt...)
 	upTo := func(most time.Duration) time.Duration { return time.Duration(r.Int64N(int64(most))) }
 	w.lifelines = r.IntN(2) == 0
@@ -103,7 +106,7 @@ func (w *world) randomDisks(r *rand.Rand, length time.Duration) {
 var errDiskFull = errors.New("no space left on device")
 
 // remount gives a relay that restarts the disk that it is due.
-func (w *world) remount(m *machine) {
+func (w disks) remount(m *machine) {
 	if m.disk.failed { // it may have answered from memory
 		m.vitals.spoilt, m.disk.failed = w.now, m.disk.cached.Fault != nil
 	}
@@ -127,7 +130,7 @@ func (w *world) endLifeline(p *process) {
 }
 
 // viewsOnDisks returns those in which a job's unfinished runs may be. No living host need have heard of one.
-func (w *world) viewsOnDisks(cfg collective.JobConfig) (views []panel.View) {
+func (w disks) viewsOnDisks(cfg collective.JobConfig) (views []panel.View) {
 	look := panel.Question{Ticket: panel.Ticket{Name: xxh3.HashString(cfg.Name), Verb: panel.Look}, View: panel.View{Firsts: cfg.Firsts}}
 	var records []panel.Record
 	for _, m := range slices.Concat(w.relayAt...) {

@@ -460,15 +460,15 @@ func runElastic(seed uint64, log io.Writer, drawGrace func(*elasticJob, *rand.Ra
 	if drawGrace != nil && seed%3 == 0 { // lateness alone
 		return w.play(length)
 	}
-	w.randomFaults(length)
+	w.draws.randomFaults(length)
 	if w.adders {
 		strikeAdders(w, length)
 	}
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
-	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
+	w.disks.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	for range oneOf(w.rand, 1, 2, 4) {
 		w.strike(w.between(time.Second, length-1), w.between(0, length/2), oneOf(w.rand,
-			w.crashSite, w.crashHost, w.splitSites, w.splitSites, j.leavePolitely, j.useSpare))
+			w.crashSite, w.draws.crashHost, w.draws.splitSites, w.draws.splitSites, j.leavePolitely, j.useSpare))
 	}
 	return w.play(length)
 }

@@ -61,7 +61,7 @@ type elasticAttempt struct {
 func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	t := &elasticTrainer{process: p, job: j, place: slices.Index(j.posts[p.site], p.machine)}
 	t.task = task{host: p.host, do: t.work}
-	for _, v := range j.world.viewsOnDisks(j.configFor(p.machine)) {
+	for _, v := range j.world.disks.viewsOnDisks(j.configFor(p.machine)) {
 		t.oldSeats = append(t.oldSeats, v.Seats...)
 	}
 	var err error

@@ -65,7 +65,7 @@ func TestRelaysKnowWhichSitesHaveSeatsThoughTheirDisksAreWiped(t *testing.T) {
 	s.kill(s.hostAt[1][0])
 	s.wait(2 * time.Second)
 	for _, m := range s.relayAt[2] {
-		s.emptyDisk(m)
+		s.disks.emptyDisk(m)
 	}
 	s.kill(s.hostAt[0][0]) // so only other relays can tell them
 	for _, m := range s.relayAt[2] {

@@ -21,7 +21,7 @@ func TestAJobOutlivesItsLastFirstHostAsItsNextViewIsAccepted(t *testing.T) {
 	s.wait(time.Second)
 	s.restartAll(s.hostAt[0][0])
 	s.until("a view of one member is accepted", func() bool {
-		return slices.ContainsFunc(s.viewsOnDisks(j.configFor(s.hostAt[1][0])), func(v panel.View) bool { return v.Sites() == mesh.SetOf(1) })
+		return slices.ContainsFunc(s.disks.viewsOnDisks(j.configFor(s.hostAt[1][0])), func(v panel.View) bool { return v.Sites() == mesh.SetOf(1) })
 	})
 	s.restartAll(s.hostAt[1][0])
 	s.resume(s.hostAt[2][1])

@@ -234,7 +234,7 @@ func (p *pipe) Backlog() (wait time.Duration, choked bool) {
 }
 
 // randomIllness comes on top of a run's other faults, in one run of three.
-func (w *world) randomIllness(length time.Duration) {
+func (w draws) randomIllness(length time.Duration) {
 	for range oneOf(w.rand, 0, 0, 0, 0, 0, 0, 1, 2, 5) {
 		lasts := w.between(0, oneOf(w.rand, time.Second, length, 4*length))
 		w.after(w.between(300*time.Millisecond, length-1), func() {
@@ -248,7 +248,7 @@ func (w *world) randomIllness(length time.Duration) {
 	}
 }
 
-func (w *world) randomSteal(length time.Duration) {
+func (w draws) randomSteal(length time.Duration) {
 	for range oneOf(w.rand, 1, 2, 4, 8) {
 		w.strike(w.between(0, length/2), w.between(0, 2*length), func() func() {
 			m := oneOf(w.rand, w.anyRelay, w.anyHost)()
@@ -258,7 +258,7 @@ func (w *world) randomSteal(length time.Duration) {
 	}
 }
 
-func (w *world) sickMachine() func() {
+func (w draws) sickMachine() func() {
 	r, m := w.rand, oneOf(w.rand, w.anyRelay, w.anyRelay, w.anyHost)()
 	m.ill.wanOnly = m.role == relayRole && w.chance(0.3)
 	switch r.IntN(4) {
@@ -274,7 +274,7 @@ func (w *world) sickMachine() func() {
 	return func() { w.cure(m) }
 }
 
-func (w *world) blackHole() func() {
+func (w draws) blackHole() func() {
 	a, b := w.anySite(), w.anySite()
 	w.setMTU(a, b, oneOf(w.rand, 1280, 1300, 1400))
 	return func() { w.setMTU(a, b, 0) }

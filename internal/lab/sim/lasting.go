@@ -29,7 +29,7 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 	w.log = log
 	w.logf("relays %v, hosts %v, controller at %d, coarse %v, block %d", w.relays, w.hosts, w.controller, w.coarse, w.block)
 	const length = 6 * time.Second
-	w.randomWork(length)
+	w.draws.randomWork(length)
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	// Trouble at every site at once can leave one good way in thousands.
 	struck := w.rand.Perm(len(w.relays))[:min(oneOf(w.rand, 1, 1, 2), len(w.relays))]
@@ -42,11 +42,11 @@ func RunLasting(seed uint64, log io.Writer) (Result, error) {
 	for _, j := range w.jobs {
 		j.setTarget(j.commits + 2)
 	}
-	w.await(2*patience, w.workPending)
+	w.await(2*patience, w.settling.workPending)
 	for _, m := range w.controllers { // plans may come only now and then
 		w.kill(m)
 	}
-	w.finish()
+	w.settling.finish()
 	if w.violation != nil && log != nil {
 		w.describe()
 	}
@@ -60,7 +60,7 @@ func (w *world) letLaunchesPass(struck []int) {
 		return slices.ContainsFunc(j.members, func(m *machine) bool { return j.trainers[m] == nil || !j.trainers[m].core.Joined() })
 	}
 	for range operatorTime / time.Second {
-		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && w.mayLackClaim(j.sites()) }) {
+		if !slices.ContainsFunc(w.jobs, func(j *job) bool { return unfounded(j) && w.excuses.mayLackClaim(j.sites()) }) {
 			return
 		}
 		w.run(time.Second)
@@ -68,7 +68,7 @@ func (w *world) letLaunchesPass(struck []int) {
 	if !slices.ContainsFunc(w.jobs, func(j *job) bool { return slices.ContainsFunc(j.members, j.namesLackingRelays) }) {
 		return
 	}
-	w.await(2*patience, w.flowsPending)
+	w.await(2*patience, w.settling.flowsPending)
 	w.mendings++
 	for _, m := range slices.Concat(slices.Concat(w.relayAt, w.hostAt)...) {
 		m.rack = 0
@@ -87,7 +87,7 @@ func (w *world) letLaunchesPass(struck []int) {
 
 func (j *job) namesLackingRelays(m *machine) bool {
 	t := j.trainers[m]
-	return t != nil && j.world.lacksEvidence(t.core.Ledger().Suspect(t.now()), j.sites())
+	return t != nil && j.world.operator.lacksEvidence(t.core.Ledger().Suspect(t.now()), j.sites())
 }
 
 func (w *world) lastingFault(site mesh.Site) {

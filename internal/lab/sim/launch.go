@@ -21,7 +21,7 @@ func runLaunches(seed uint64, log io.Writer, turns *turns) (Result, error) {
 	for len(cfg.hosts) > 4 {
 		cfg = randomConfig(r)
 	}
-	return playLaunches(seed, r, cfg, log, turns, (*world).randomDisks)
+	return playLaunches(seed, r, cfg, log, turns, func(w *world, r *rand.Rand, length time.Duration) { w.disks.randomDisks(r, length) })
 }
 
 // playLaunches has disks add its own faults, among those of the launches.
@@ -48,7 +48,7 @@ func playLaunches(seed uint64, r *rand.Rand, cfg config, log io.Writer, turns *t
 	}
 	for range oneOf(r, 0, 1, 3, 6) {
 		w.strike(w.between(0, length-1), w.between(0, oneOf(r, time.Second, length)),
-			oneOf(r, w.crashRelay, w.crashRelay, w.crashHost, w.pauseNode, w.splitSites, w.blackout))
+			oneOf(r, w.draws.crashRelay, w.draws.crashRelay, w.draws.crashHost, w.draws.pauseNode, w.draws.splitSites, w.blackout))
 	}
 	disks(w, r, length)
 	w.run(length)

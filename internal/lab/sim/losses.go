@@ -80,10 +80,10 @@ func (m *machine) holds(run panel.RunID, id uint64) bool {
 // disksExplainLoss reports whether over half of a job's panel have lost their disks while a host was down, or every relay in a cluster of one site.
 // Both the panel that the job had and one that it should have had must say so: it could otherwise excuse itself, by choosing too few voters.
 func (w *world) disksExplainLoss(p panels, cfg collective.JobConfig, sites mesh.SiteSet, commits pace, hostDown bool) bool {
-	if w.onlyRelayForgot(commits.steady()) {
+	if w.excuses.onlyRelayForgot(commits.steady()) {
 		return true
 	}
-	if !w.mayHaveLostCopies(sites, commits.steady()) {
+	if !w.excuses.mayHaveLostCopies(sites, commits.steady()) {
 		return false
 	}
 	share := p.wiped(w, cfg)
@@ -117,7 +117,7 @@ func (j *job) outcomeIsUnknowable() bool {
 			return false
 		}
 	}
-	return 2*restarted > len(j.cfg.Hosts) && j.world.mayHaveLostNotes(j.sites(), j.pace.steady())
+	return 2*restarted > len(j.cfg.Hosts) && j.world.excuses.mayHaveLostNotes(j.sites(), j.pace.steady())
 }
 
 // siteVoted reports whether all of a site's hosts have voted on its first host's open step.
@@ -167,7 +167,7 @@ func (j *elasticJob) keptState(p *past, site mesh.Site, group int) bool {
 // outcomeIsUnknowable reports whether most members have lost their first hosts, all the rest had voted since the last commit, and a relay has failed.
 func (j *elasticJob) outcomeIsUnknowable(p *past, members mesh.SiteSet) bool {
 	survivors := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return !j.keptState(p, site, 0) })
-	return 2*len(survivors) < members.Len() && j.world.mayHaveLostNotes(members, p.pace.steady()) && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
+	return 2*len(survivors) < members.Len() && j.world.excuses.mayHaveLostNotes(members, p.pace.steady()) && !slices.ContainsFunc(survivors, func(site mesh.Site) bool {
 		a := j.trainers[j.posts[site][0]].attempt
 		return a == nil || j.sealedAt(p, a.step.Number(), site, false) > j.world.now
 	})

@@ -54,9 +54,9 @@ func RunMetros(seed uint64, log io.Writer) (Result, error) {
 	judgeTies(w)
 
 	length := oneOf[time.Duration](r, 3, 4, 6) * time.Second
-	w.randomWork(length)
-	w.randomFaults(length)
-	w.randomIllness(length)
+	w.draws.randomWork(length)
+	w.draws.randomFaults(length)
+	w.draws.randomIllness(length)
 	return w.play(length)
 }
 

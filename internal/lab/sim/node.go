@@ -92,7 +92,7 @@ func (w *world) start(m *machine) {
 func (p *process) startRelay(relays []uint8) {
 	w := p.world
 	if p.lives > 1 {
-		w.remount(p.machine)
+		w.disks.remount(p.machine)
 	}
 	desk := p.openDesk()
 	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Policies: w.policies[p.site], Uplink: w.stated[p.site], Desk: desk}, p.now())

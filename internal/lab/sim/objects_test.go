@@ -189,10 +189,10 @@ func runObject(seed uint64, log io.Writer) (Result, error) {
 		m := w.anyHost()
 		w.after(w.between(0, length), oneOf(w.rand, func() { s.spoil(m) }, func() { s.shelves[m].full = true }, func() { s.shelves[m].delay = 300 * time.Millisecond }))
 	}
-	w.randomFaults(length)
-	w.randomIllness(length)
+	w.draws.randomFaults(length)
+	w.draws.randomIllness(length)
 	w.run(length)
-	w.after(0, w.healEnough)
+	w.after(0, w.settling.healEnough)
 	w.run(0)
 	w.await(2*patience, s.pending)
 	result := w.result()
@@ -204,7 +204,7 @@ func runObject(seed uint64, log io.Writer) (Result, error) {
 		}
 	}
 	s.close()
-	w.await(patience, w.leftover)
+	w.await(patience, w.settling.leftover)
 	return result, w.violation
 }
 

@@ -36,7 +36,7 @@ func everyBlow() (blows []blow) {
 	ofHosts := []kind{{"closes", (*elasticJob).closeAt}, {"withdraws", (*elasticJob).withdrawAt}}
 	ofRelays := []kind{
 		{"drains", func(j *elasticJob, m *machine) { j.world.drain(m) }},
-		{"loses its disk", func(j *elasticJob, m *machine) { j.world.kill(m); j.world.emptyDisk(m) }},
+		{"loses its disk", func(j *elasticJob, m *machine) { j.world.kill(m); j.world.disks.emptyDisk(m) }},
 	}
 	add := func(role string, find func(*world, mesh.Site) *machine, own []kind) {
 		for _, k := range append(own, ofAny...) {

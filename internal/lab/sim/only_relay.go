@@ -23,17 +23,17 @@ func RunOnlyRelay(seed uint64, log io.Writer) (Result, error) {
 	w.log = log
 	length := oneOf[time.Duration](r, 4, 6, 12) * time.Second
 	if r.IntN(2) == 0 {
-		w.randomWork(length)
+		w.draws.randomWork(length)
 	} else {
 		w.randomElasticJob()
 	}
 	w.boot(oneOf(r, time.Millisecond, 300*time.Millisecond))
 	if r.IntN(2) == 0 {
-		w.randomFaults(length)
+		w.draws.randomFaults(length)
 	}
 	w.restartOnlyRelay(r, length)
 	if r.IntN(3) == 0 {
-		w.randomDisks(r, length)
+		w.disks.randomDisks(r, length)
 	}
 	return w.play(length)
 }
@@ -42,15 +42,15 @@ func RunOnlyRelay(seed uint64, log io.Writer) (Result, error) {
 func RunOnlyRelayLaunches(seed uint64, log io.Writer) (Result, error) {
 	r := rand.New(rand.NewPCG(seed, 80))
 	return playLaunches(seed, r, onlyRelayConfig(r), log, nil, func(w *world, r *rand.Rand, length time.Duration) {
-		w.randomDisks(r, length)
+		w.disks.randomDisks(r, length)
 		w.restartOnlyRelay(r, length)
 		w.strike(w.between(time.Second, length/2), w.between(time.Second, length/2), w.name.relaunch)
 		m := w.relayAt[0][0]
 		w.name.beforeLaunch = func() {
-			oneOf(r, func(*machine) {}, w.backUp, w.backUp, w.hideDisk)(m)
+			oneOf(r, func(*machine) {}, w.disks.backUp, w.disks.backUp, w.hideDisk)(m)
 		}
 		w.name.beforeWaking = func() {
-			oneOf(r, func(*machine) {}, w.kill, w.oldDisk, w.oldDisk, w.emptyDisk)(m)
+			oneOf(r, func(*machine) {}, w.kill, w.oldDisk, w.oldDisk, w.disks.emptyDisk)(m)
 			m.disk.cached.Fault = nil
 			w.after(w.between(0, time.Second), func() { w.start(m) })
 		}
@@ -70,8 +70,8 @@ func (w *world) restartOnlyRelay(r *rand.Rand, length time.Duration) {
 
 // hideDisk copies a relay's disk, and restarts it unable to read or write that.
 func (w *world) hideDisk(m *machine) {
-	w.backUp(m)
-	w.emptyDisk(m)
+	w.disks.backUp(m)
+	w.disks.emptyDisk(m)
 	m.disk.cached.Fault, m.disk.failed = panel.ErrUnread, true
 	w.start(m)
 }

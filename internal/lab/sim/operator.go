@@ -14,9 +14,12 @@ import (
 // operatorTime is how long a job must have asked for help without a break, before it gets any.
 const operatorTime = 10 * time.Second
 
+// operator does for a world what the runbook tells a person to.
+type operator struct{ *world }
+
 // operate plays the operator of jobs whose faults have ended. There are things that no job can safely do without
 // enough relays, or beside a host that may still run it (journal/limits.md). Only there is it given what it asks for.
-func (w *world) operate() {
+func (w operator) operate() {
 	for _, j := range w.jobs {
 		for _, hosts := range j.cfg.Hosts {
 			w.attend(func() func() { return j.helpFor(j.trainers[w.hostAt[hosts[0].Site][hosts[0].ID]]) })
@@ -30,7 +33,7 @@ func (w *world) operate() {
 }
 
 // attend gives one host the help that it is due, if any, whenever that has been so for long enough.
-func (w *world) attend(due func() (help func())) {
+func (w operator) attend(due func() (help func())) {
 	since := w.now
 	var again func()
 	again = func() {
@@ -50,18 +53,18 @@ func (j *job) helpFor(t *trainer) func() {
 		return nil
 	}
 	switch w, f := j.world, t.core.Ledger().Suspect(t.now()); {
-	case w.lacksEvidence(f, j.sites()):
-		return w.mendNamed(f)
-	case j.someHostRestarted() || w.mayLackWitness(j.sites(), j.pace.steady()):
-		return w.mendRelays(f, j.sites(), j.pace.steady())
+	case w.operator.lacksEvidence(f, j.sites()):
+		return w.operator.mendNamed(f)
+	case j.someHostRestarted() || w.excuses.mayLackWitness(j.sites(), j.pace.steady()):
+		return w.operator.mendRelays(f, j.sites(), j.pace.steady())
 	}
 	return nil
 }
 
 // lacksEvidence reports whether a job on these sites rightly says that too few relays could tell later founders of it, or say how its last step ended.
-func (w *world) lacksEvidence(f commit.Fault, sites mesh.SiteSet) bool {
-	return (strings.Contains(f.Detail, "a job is founded") && w.mayLackClaim(sites)) || (strings.Contains(f.Detail, "hosts change") && w.lacksHolders(sites)) ||
-		(strings.Contains(f.Detail, "the job is revived") && w.lacksMostSites()) ||
+func (w operator) lacksEvidence(f commit.Fault, sites mesh.SiteSet) bool {
+	return (strings.Contains(f.Detail, "a job is founded") && w.excuses.mayLackClaim(sites)) || (strings.Contains(f.Detail, "hosts change") && w.excuses.lacksHolders(sites)) ||
+		(strings.Contains(f.Detail, "the job is revived") && w.excuses.lacksMostSites()) ||
 		(strings.Contains(f.Detail, "if the last step committed") && sites.Has(f.Site) && slices.ContainsFunc(w.relayAt[f.Site], w.ailing))
 }
 
@@ -76,14 +79,14 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 			sites = sites.With(hosts[0].Site)
 		}
 	}
-	if w.lacksEvidence(f, sites) {
-		return w.mendNamed(f)
+	if w.operator.lacksEvidence(f, sites) {
+		return w.operator.mendNamed(f)
 	}
 	if t.past != nil && !j.mustChangeView(t.past, t.elastic.Members()) {
 		return nil
 	}
 	if t.past != nil {
-		return w.mendRelays(f, t.elastic.Members(), t.past.pace.steady())
+		return w.operator.mendRelays(f, t.elastic.Members(), t.past.pace.steady())
 	}
 	if strings.Contains(f.Detail, "had a seat") && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running) {
 		return func() {
@@ -101,8 +104,8 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 			steady = p.pace.steady()
 		}
 	}
-	for _, v := range w.viewsOnDisks(j.configFor(t.machine)) {
-		if help := w.mendRelays(f, v.Sites(), steady); help != nil && !slices.ContainsFunc(v.Seats, t.claims(v)) {
+	for _, v := range w.disks.viewsOnDisks(j.configFor(t.machine)) {
+		if help := w.operator.mendRelays(f, v.Sites(), steady); help != nil && !slices.ContainsFunc(v.Seats, t.claims(v)) {
 			return help
 		}
 	}
@@ -123,21 +126,21 @@ func (j *elasticJob) mustChangeView(p *past, members mesh.SiteSet) bool {
 		s := &j.troubles.sites[site]
 		if members.Len() == 1 {
 			return j.lostState(p, site) || slices.ContainsFunc(w.relayAt[site], func(m *machine) bool { return m.spoiltSince(steady) }) ||
-				w.mayLackWitness(members, steady)
+				w.excuses.mayLackWitness(members, steady)
 		}
 		return j.lostState(p, site) || max(s.frozen, s.cutOff) > steady
 	})
 }
 
 // mendRelays returns what mends those that a job says it waits for, if a view of these sites may need them.
-func (w *world) mendRelays(f commit.Fault, sites mesh.SiteSet, steady time.Duration) func() {
-	if w.mayLackQuorum(sites, steady) || (strings.Contains(f.Detail, "an earlier run") && w.mayLackEnding(sites)) {
+func (w operator) mendRelays(f commit.Fault, sites mesh.SiteSet, steady time.Duration) func() {
+	if w.excuses.mayLackQuorum(sites, steady) || (strings.Contains(f.Detail, "an earlier run") && w.excuses.mayLackEnding(sites)) {
 		return w.mendNamed(f)
 	}
 	return nil
 }
 
-func (w *world) mendNamed(f commit.Fault) func() {
+func (w operator) mendNamed(f commit.Fault) func() {
 	named := slices.DeleteFunc(slices.Concat(w.relayAt...), func(m *machine) bool {
 		return !strings.Contains(strings.ReplaceAll(f.Detail, " (", ", (")+",", fmt.Sprintf(" relay %d of site %d,", m.id, m.site))
 	})

@@ -148,13 +148,13 @@ func TestControllerIsOptional(t *testing.T) {
 
 			// A successor starts empty. Then the old one, if it lives, comes back beside it.
 			s.start(s.controllers[1])
-			s.until("optimisation resumes", func() bool { return s.planPending() == nil })
+			s.until("optimisation resumes", func() bool { return s.settling.planPending() == nil })
 			s.restore(s.controllers[0])
 			s.wait(3 * time.Second)
 			followed := held.Controller
 			for range 50 {
 				s.wait(100 * time.Millisecond)
-				s.expect(held.Controller == followed && s.planPending() == nil, "two controllers take turns")
+				s.expect(held.Controller == followed && s.settling.planPending() == nil, "two controllers take turns")
 			}
 			s.expect(j.aborted == 0, "the controller aborted a step")
 			s.end()

@@ -69,27 +69,27 @@ func run(seed uint64, cfg config, log io.Writer) (Result, error) {
 	w.log = log
 	w.logf("relays %v, hosts %v, controller at %d, coarse %v, direct %v, memory %d", w.relays, w.hosts, w.controller, w.coarse, w.direct, w.memory)
 	length := oneOf[time.Duration](w.rand, 3, 4, 6, 12) * time.Second
-	w.randomWork(length)
+	w.draws.randomWork(length)
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
-	w.randomFaults(length)
-	w.randomIllness(length)
+	w.draws.randomFaults(length)
+	w.draws.randomIllness(length)
 	if w.stolen {
-		w.randomSteal(length)
+		w.draws.randomSteal(length)
 	}
 	if w.adders {
 		strikeAdders(w, length)
 	}
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
-	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
+	w.disks.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)
 }
 
 // play lets the faults run their course, and then demands that all the work ends.
 func (w *world) play(length time.Duration) (Result, error) {
 	w.run(length)
-	w.after(0, w.healEnough)
+	w.after(0, w.settling.healEnough)
 	w.run(0)
-	w.finish()
+	w.settling.finish()
 	if w.violation != nil && w.log != nil {
 		w.describe()
 	}
@@ -145,7 +145,10 @@ func randomLink(r *rand.Rand, delay time.Duration) linkSpec {
 
 func (w *world) anyHost() *machine { return oneOf(w.rand, slices.Concat(w.hostAt...)...) }
 
-func (w *world) randomWork(length time.Duration) {
+// draws gives a world random work and faults. A method that returns a function strikes at once, and that undoes it.
+type draws struct{ *world }
+
+func (w draws) randomWork(length time.Duration) {
 	for range oneOf(w.rand, 0, 1, 3, 6) {
 		from, to, after := w.anyHost(), w.anyHost(), w.between(0, length)
 		f := w.addFlow(from, to, after, w.randomBehaviour(length), w.randomBehaviour(length), w.chance(0.05))
@@ -156,7 +159,7 @@ func (w *world) randomWork(length time.Duration) {
 	}
 }
 
-func (w *world) randomBehaviour(length time.Duration) behaviour {
+func (w draws) randomBehaviour(length time.Duration) behaviour {
 	r := w.rand
 	b := behaviour{size: r.IntN(oneOf[int](r, 1, 100, 10e3, 10e3, 200e3, 200e3, 1200e3)), ending: oneOf(r, halfClose, halfClose, halfClose, closeFull, abort)}
 	pieces := oneOf(r, 1, 7, 60)
@@ -180,7 +183,7 @@ func randomCodec(r *rand.Rand, reproducible bool) (c codec.Codec, feedback bool)
 	return c, c == codec.Int8 && r.IntN(2) == 0
 }
 
-func (w *world) randomJob(name string) {
+func (w draws) randomJob(name string) {
 	r := w.rand
 	hosts := w.everyHost()
 	if w.chance(0.3) {
@@ -258,7 +261,7 @@ func randomSpecs(r *rand.Rand, ranks, most int) []collective.Spec {
 
 // randomFaults gives each run its own few kinds of fault, so that those kinds
 // meet each other far more often than they would in an even mix.
-func (w *world) randomFaults(length time.Duration) {
+func (w draws) randomFaults(length time.Duration) {
 	kinds := make([]func() (undo func()), 1+w.rand.IntN(5))
 	for i := range kinds {
 		kinds[i] = oneOf(w.rand, w.crashRelay, w.crashHost, w.crashHost, w.replaceController, w.pauseNode, w.jumpClock,
@@ -286,20 +289,20 @@ func (w *world) anyRelay() *machine   { return oneOf(w.rand, slices.Concat(w.rel
 func (w *world) anyMachine() *machine { return oneOf(w.rand, w.machines...) }
 func (w *world) anySite() mesh.Site   { return mesh.Site(w.rand.IntN(len(w.relays))) }
 
-func (w *world) crashRelay() func() {
+func (w draws) crashRelay() func() {
 	m := w.anyRelay()
 	oneOf(w.rand, w.kill, w.kill, w.powerOff, w.drain)(m)
 	return func() { w.start(m) }
 }
 
-func (w *world) crashHost() func() {
+func (w draws) crashHost() func() {
 	m := w.anyHost()
 	oneOf(w.rand, w.kill, w.powerOff)(m)
 	return func() { w.start(m) }
 }
 
 // replaceController may leave an old controller to wake beside a new one.
-func (w *world) replaceController() func() {
+func (w draws) replaceController() func() {
 	i := w.rand.IntN(2)
 	old, successor := w.controllers[i], w.controllers[1-i]
 	oneOf(w.rand, w.kill, w.powerOff, w.pause, w.pause)(old)
@@ -309,55 +312,55 @@ func (w *world) replaceController() func() {
 	return func() { w.restore(old) }
 }
 
-func (w *world) pauseNode() func() {
+func (w draws) pauseNode() func() {
 	m := w.anyMachine()
 	w.pause(m)
 	return func() { w.resume(m) }
 }
 
-func (w *world) jumpClock() func() {
+func (w draws) jumpClock() func() {
 	w.jump(w.anyMachine(), w.between(0, oneOf(w.rand, 100*time.Millisecond, 3*time.Second, time.Minute)))
 	return func() {}
 }
 
-func (w *world) isolateNode() func() {
+func (w draws) isolateNode() func() {
 	m, how := w.anyMachine(), w.rand.IntN(3)
 	w.isolate(m, how != 0, how != 1)
 	return func() { w.isolate(m, false, false) }
 }
 
-func (w *world) breakCable() func() {
+func (w draws) breakCable() func() {
 	m := w.anyRelay()
 	w.estrange(m, oneOf(w.rand, slices.Concat(w.relayAt[m.site], w.hostAt[m.site])...))
 	return func() { m.estranged = nil }
 }
 
-func (w *world) faultyRelay() func() {
+func (w draws) faultyRelay() func() {
 	m := w.anyRelay()
 	w.setTamper(m, oneOf(w.rand, 0.02, 0.3, 1))
 	return func() { m.tamper = 0 }
 }
 
-func (w *world) breakLink() func() {
+func (w draws) breakLink() func() {
 	a, b, cut := w.anySite(), w.anySite(), oneOf(w.rand, w.cutLink, w.cutOneWay)
 	cut(a, b, true)
 	return func() { cut(a, b, false) }
 }
 
-func (w *world) splitSites() func() {
+func (w draws) splitSites() func() {
 	side := mesh.SiteSet(w.rand.IntN(1 << w.sites()))
 	w.partition(side, true)
 	return func() { w.partition(side, false) }
 }
 
-func (w *world) narrowLink() func() {
+func (w draws) narrowLink() func() {
 	a, b := w.anyRelay(), w.anyRelay()
 	w.narrow(a, b)
 	return func() { w.restoreLink(a.site, b.site) }
 }
 
 // storm gives every link out of a site bad weather, and less capacity.
-func (w *world) storm() func() {
+func (w draws) storm() func() {
 	site, r := w.anySite(), w.rand
 	bad := defects{loss: oneOf(r, 0, 0.1, 0.5), duplicate: oneOf(r, 0, 0.3), reorder: oneOf(r, 0, 0.3), corrupt: oneOf(r, 0, 0.1)}
 	w.fault("site %d sends into %+v", site, bad)

@@ -36,7 +36,7 @@ func TestStepSurvivesLateNewsOfARestart(t *testing.T) {
 
 func TestDamagedPlanDoesNotLockTheControllerOut(t *testing.T) {
 	s := begin(t, cluster(2, 1, 1))
-	s.until("there is a plan", func() bool { return s.planPending() == nil })
+	s.until("there is a plan", func() bool { return s.settling.planPending() == nil })
 	p := s.hostAt[1][0].process
 	damaged := *p.host.core.Access.Plan.Plan
 	damaged.Version |= 1 << 40
@@ -173,7 +173,7 @@ func TestRivalOfTheLeadGetsPlans(t *testing.T) {
 		cfg := cluster(2, 3, 1)
 		cfg.relays[0] = 1
 		s := begin(t, cfg)
-		s.until("there is a plan", func() bool { return s.planPending() == nil })
+		s.until("there is a plan", func() bool { return s.settling.planPending() == nil })
 		s.estrange(s.relayAt[1][rival], s.relayAt[1][0])
 		s.estrange(s.relayAt[1][0], s.hostAt[1][0])
 		s.estrange(s.relayAt[1][3-rival], s.hostAt[1][0])

@@ -71,8 +71,8 @@ func runRevival(seed uint64, log io.Writer) (Result, error) {
 	w.strike(w.between(0, 6*time.Second), w.between(0, 5*time.Second), oneOf(r,
 		func() func() { return j.loseHost(j.posts[last][:1]) }, func() func() { return j.moveHostAt(j.posts[last], 0) }))
 	if w.chance(0.3) {
-		w.strike(w.between(0, length/2), w.between(0, length/2), w.splitSites)
-		w.randomDisks(r, length)
+		w.strike(w.between(0, length/2), w.between(0, length/2), w.draws.splitSites)
+		w.disks.randomDisks(r, length)
 	}
 	return w.play(length)
 }

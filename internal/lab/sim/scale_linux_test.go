@@ -283,7 +283,7 @@ func (s *script) carryStreams() {
 		s.addFlow(s.hostAt[site][id], s.hostAt[(site+1)%*scaleSites][id], 0,
 			behaviour{size: int(*scaleStep * 1e9 / float64(*scaleStreams)), piece: maxPiece}, behaviour{piece: maxPiece}, false)
 	}
-	s.await(patience, s.workPending)
+	s.await(patience, s.settling.workPending)
 	s.check()
 	peak := 0
 	for _, p := range s.live(hostRole) {

@@ -84,7 +84,7 @@ func (s *script) end() {
 	for _, j := range s.jobs {
 		j.setTarget(j.commits + 2)
 	}
-	s.finish()
+	s.settling.finish()
 	s.check()
 }
 

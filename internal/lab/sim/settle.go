@@ -11,9 +11,12 @@ import (
 // All the work of a run would take a few seconds on its worst links.
 const patience = time.Minute
 
+// settling judges the end of a run.
+type settling struct{ *world }
+
 // finish demands that all work ends, and that nothing is left behind.
-func (w *world) finish() {
-	w.operate()
+func (w settling) finish() {
+	w.operator.operate()
 	w.await(patience, w.workPending)
 	w.await(patience, w.planPending)
 	w.closeJobs()
@@ -38,7 +41,7 @@ func (w *world) live(role role) (live []*process) {
 	return live
 }
 
-func (w *world) workPending() error {
+func (w settling) workPending() error {
 	if err := w.flowsPending(); err != nil {
 		return err
 	}
@@ -50,7 +53,7 @@ func (w *world) workPending() error {
 	return w.elastic.pending()
 }
 
-func (w *world) flowsPending() error {
+func (w settling) flowsPending() error {
 	for _, f := range w.flows {
 		if err := f.pending(); err != nil {
 			return err
@@ -61,7 +64,7 @@ func (w *world) flowsPending() error {
 
 // planPending demands that optimisation resumes: if a controller can be heard,
 // every host follows a fresh plan, and all follow the same one's.
-func (w *world) planPending() error {
+func (w settling) planPending() error {
 	authors := make(map[uint64]bool)
 	for _, p := range w.live(controllerRole) {
 		if !p.paused && !p.lanCut {
@@ -86,7 +89,7 @@ func (w *world) planPending() error {
 	return nil
 }
 
-func (w *world) closeJobs() {
+func (w settling) closeJobs() {
 	if w.violation != nil {
 		return
 	}
@@ -115,7 +118,7 @@ func (w *world) closeJobs() {
 }
 
 // leftover returns any state that has outlived the work.
-func (w *world) leftover() error {
+func (w settling) leftover() error {
 	if err := w.workPending(); err != nil {
 		return err
 	}
@@ -146,7 +149,7 @@ func (w *world) leftover() error {
 // healEnough ends the faults, and mends no more than the promises need: every
 // host, and one chain of working links between any two sites. Other links,
 // relays and the controller may stay as they are.
-func (w *world) healEnough() {
+func (w settling) healEnough() {
 	w.logf("HEALING")
 	w.calm = true
 	for _, j := range w.jobs {

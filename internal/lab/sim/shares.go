@@ -97,7 +97,7 @@ func (s *shares) end() {
 		s.after(0, stop)
 	}
 	s.run(0)
-	s.finish()
+	s.settling.finish()
 	if s.violation != nil && s.log != nil {
 		s.describe()
 	}

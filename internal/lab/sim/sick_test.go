@@ -200,7 +200,7 @@ func TestARelayThatKeepsRelapsingIsKeptOut(t *testing.T) {
 
 func TestWhatIsNotAMachinesFaultCondemnsNone(t *testing.T) {
 	for name, trouble := range map[string]func(*script){
-		"a storm on the links": func(s *script) { s.storm() },
+		"a storm on the links": func(s *script) { s.draws.storm() },
 		"a cut link":           func(s *script) { s.cutLink(0, 1, true) },
 		"a broken cable":       func(s *script) { s.estrange(s.relayAt[0][0], s.relayAt[0][1]) },
 		"a paused host":        func(s *script) { s.pause(s.hostAt[0][0]) },

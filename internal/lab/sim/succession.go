@@ -42,13 +42,13 @@ func RunSuccessions(seed uint64, log io.Writer) (Result, error) {
 
 	length := oneOf[time.Duration](r, 6, 12, 25) * time.Second
 	if w.chance(0.5) {
-		w.randomFaults(length)
+		w.draws.randomFaults(length)
 	}
 	for range oneOf(w.rand, 1, 2, 3, 5) {
 		w.strike(w.between(0, length-1), w.between(0, length), oneOf(w.rand,
-			j.replaceHost, j.replaceHost, j.moveHost, j.restartFirstHost, j.restartFirstHost, w.splitSites))
+			j.replaceHost, j.replaceHost, j.moveHost, j.restartFirstHost, j.restartFirstHost, w.draws.splitSites))
 	}
-	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
+	w.disks.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)
 }
 

@@ -227,7 +227,7 @@ func TestAJobIsRevivedAfterItsPanelHasMoved(t *testing.T) {
 
 // lackQuorumBesideAnEmptyDisk restarts a host while too few relays remember the job, until one comes back.
 func (s *script) lackQuorumBesideAnEmptyDisk() {
-	s.emptyDisk(s.relayAt[0][0])
+	s.disks.emptyDisk(s.relayAt[0][0])
 	s.kill(s.relayAt[1][1])
 	s.restartAll(s.relayAt[0][0], s.relayAt[0][1], s.hostAt[1][0])
 	s.wait(15 * time.Second)

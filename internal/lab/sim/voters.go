@@ -61,8 +61,11 @@ func (p pace) steady() time.Duration {
 	return never
 }
 
+// excuses says which waits and losses the faults so far allow.
+type excuses struct{ *world }
+
 // mostWeightOf returns the largest share of a panel that the relays which match can have.
-func (w *world) mostWeightOf(sites mesh.SiteSet, steady time.Duration, match func(*machine) bool) (share float64) {
+func (w excuses) mostWeightOf(sites mesh.SiteSet, steady time.Duration, match func(*machine) bool) (share float64) {
 	for _, site := range sites.Sites() {
 		var matching, dropped, others float64
 		for _, m := range w.relayAt[site] {
@@ -87,12 +90,12 @@ func (w *world) mostWeightOf(sites mesh.SiteSet, steady time.Duration, match fun
 const slack = 1e-9
 
 // mayHaveLostCopies reports whether relays that have lost their disks can weigh more than half of a panel.
-func (w *world) mayHaveLostCopies(sites mesh.SiteSet, steady time.Duration) bool {
+func (w excuses) mayHaveLostCopies(sites mesh.SiteSet, steady time.Duration) bool {
 	return w.mostWeightOf(sites, steady, func(m *machine) bool { return m.spoiltSince(steady) }) > 0.5+slack
 }
 
 // mayHaveLostNotes reports whether some voter can have restarted.
-func (w *world) mayHaveLostNotes(sites mesh.SiteSet, steady time.Duration) bool {
+func (w excuses) mayHaveLostNotes(sites mesh.SiteSet, steady time.Duration) bool {
 	return w.mostWeightOf(sites, steady, func(m *machine) bool { return m.restartedSince(steady) }) > 0
 }
 
@@ -101,7 +104,7 @@ func (m *machine) spoiltSince(t time.Duration) bool {
 }
 
 // mayLackQuorum reports whether half of a panel can be silent or without its disk, counting in one relay that has restarted.
-func (w *world) mayLackQuorum(sites mesh.SiteSet, steady time.Duration) bool {
+func (w excuses) mayLackQuorum(sites mesh.SiteSet, steady time.Duration) bool {
 	return slices.ContainsFunc(slices.Concat(w.relayAt...), func(doubted *machine) bool {
 		return w.mostWeightOf(sites, steady, func(m *machine) bool {
 			return w.ailing(m) || m.spoiltSince(steady) || (m == doubted && m.lives > 1 && m.process.started >= steady)
@@ -110,7 +113,7 @@ func (w *world) mayLackQuorum(sites mesh.SiteSet, steady time.Duration) bool {
 }
 
 // lacksWholeSites reports whether founders may be unable to fence every relay of two of the sites, or of the only one.
-func (w *world) lacksWholeSites(sites mesh.SiteSet) bool {
+func (w excuses) lacksWholeSites(sites mesh.SiteSet) bool {
 	whole := 0
 	for _, site := range sites.Sites() {
 		if !slices.ContainsFunc(w.relayAt[site], w.ailing) {
@@ -121,7 +124,7 @@ func (w *world) lacksWholeSites(sites mesh.SiteSet) bool {
 }
 
 // relaysAt returns those of some sites, and up to so many of the others': the first of each, then the second, and so on.
-func (w *world) relaysAt(sites mesh.SiteSet, borrowed int) (own, others []*machine) {
+func (w excuses) relaysAt(sites mesh.SiteSet, borrowed int) (own, others []*machine) {
 	for _, m := range slices.Concat(w.relayAt...) {
 		if sites.Has(m.site) {
 			own = append(own, m)
@@ -133,12 +136,12 @@ func (w *world) relaysAt(sites mesh.SiteSet, borrowed int) (own, others []*machi
 	return own, others[:min(len(others), max(borrowed, 0))]
 }
 
-func (w *world) countWell(relays ...[]*machine) int {
+func (w excuses) countWell(relays ...[]*machine) int {
 	return len(slices.DeleteFunc(slices.Concat(relays...), w.ailing))
 }
 
 // mayLackClaim reports whether some site's founder may be unable to reach enough of the relays at which it claims a name.
-func (w *world) mayLackClaim(sites mesh.SiteSet) bool {
+func (w excuses) mayLackClaim(sites mesh.SiteSet) bool {
 	return slices.ContainsFunc(sites.Sites(), func(site mesh.Site) bool {
 		own, others := w.relaysAt(mesh.SetOf(site), 4-len(w.relayAt[site]))
 		all := len(own) + len(others)
@@ -147,7 +150,7 @@ func (w *world) mayLackClaim(sites mesh.SiteSet) bool {
 }
 
 // lacksMostSites reports whether that is so of half of the cluster's sites, as no heir can bear.
-func (w *world) lacksMostSites() bool {
+func (w excuses) lacksMostSites() bool {
 	lacking := 0
 	for site := range w.sites() {
 		if w.mayLackClaim(mesh.SetOf(site)) {
@@ -158,7 +161,7 @@ func (w *world) lacksMostSites() bool {
 }
 
 // mayLackEnding reports whether founders may be unable to reach enough relays to end a run on these sites.
-func (w *world) mayLackEnding(sites mesh.SiteSet) bool {
+func (w excuses) mayLackEnding(sites mesh.SiteSet) bool {
 	own, others := w.relaysAt(sites, 3)
 	if len(own) == 1 && own[0].lives > 1 {
 		_, others = w.relaysAt(sites, len(w.machines))
@@ -167,7 +170,7 @@ func (w *world) mayLackEnding(sites mesh.SiteSet) bool {
 }
 
 // lacksHolders reports whether a job on one or two sites has fewer than three relays to tell of its panel, and more are listed.
-func (w *world) lacksHolders(sites mesh.SiteSet) bool {
+func (w excuses) lacksHolders(sites mesh.SiteSet) bool {
 	own, others := w.relaysAt(sites, 3)
 	return sites.Len() <= 2 && len(own) > sites.Len() && len(own)+len(others) > 3 && w.countWell(own, others) < 3
 }
@@ -175,7 +178,7 @@ func (w *world) lacksHolders(sites mesh.SiteSet) bool {
 func (m *machine) restartedSince(t time.Duration) bool { return m.lives > 1 && m.process.started >= t }
 
 // mayLackWitness reports whether a job is on one site, whose only relay that is well has restarted, and half of its vouchers ail.
-func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
+func (w excuses) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
 	own, others := w.relaysAt(sites, 3)
 	restarted := slices.ContainsFunc(own, func(m *machine) bool { return m.restartedSince(steady) && !w.ailing(m) })
 	return sites.Len() == 1 && restarted && w.countWell(own) < 2 && 2*w.countWell(others) <= len(others)
@@ -183,7 +186,7 @@ func (w *world) mayLackWitness(sites mesh.SiteSet, steady time.Duration) bool {
 
 // onlyRelayForgot reports whether the cluster has one relay, which has restarted with a bad disk, or after a loss of power.
 // Nobody can then tell what it has lost.
-func (w *world) onlyRelayForgot(steady time.Duration) bool {
+func (w excuses) onlyRelayForgot(steady time.Duration) bool {
 	all := slices.Concat(w.relayAt...)
 	m := all[0]
 	return len(all) == 1 && m.restartedSince(steady) && (m.spoiltSince(steady) || (m.vitals.dark > 0 && m.vitals.dark >= steady))

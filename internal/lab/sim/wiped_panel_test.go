@@ -19,7 +19,7 @@ func TestASoleMemberOutlivesTheDisksOfEveryRelay(t *testing.T) {
 	s.wait(10 * time.Second)
 	for _, relays := range s.relayAt {
 		s.kill(relays[0])
-		s.emptyDisk(relays[0])
+		s.disks.emptyDisk(relays[0])
 	}
 	s.wait(2 * time.Second)
 	for _, relays := range s.relayAt {

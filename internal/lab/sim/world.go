@@ -62,6 +62,12 @@ type world struct {
 	now  time.Duration
 	log  io.Writer // may be nil
 
+	draws    draws
+	disks    disks
+	excuses  excuses
+	operator operator
+	settling settling
+
 	events   []event // a heap
 	sequence uint64
 	trace    uint64 // a hash of all that has happened
@@ -94,6 +100,7 @@ type world struct {
 
 func newWorld(seed uint64, cfg config) *world {
 	w := &world{config: cfg, scratch: make([]byte, maxPiece), rand: rand.New(rand.NewPCG(seed, 0x627261696473696d))}
+	w.draws, w.disks, w.excuses, w.operator, w.settling = draws{w}, disks{w}, excuses{w}, operator{w}, settling{w}
 	w.buildLinks()
 	w.buildMachines()
 	return w

@@ -42,9 +42,10 @@ These are from separate runs. CPU is the limit now, and Python and the simulator
 
 **What failed.** Beside other work, at a load of 200 to 450, `test_starts`, `test_ray` and `test_versions` ran out of time. `TestAFinishingForwarderEmptiesItsBacklog` failed there too; it passes alone, and was not traced.
 
-## Two wrong diagnoses
+## Three tests that failed only sometimes
 
-The whole run on 3e92274a took 19 minutes, and failed in two tests of `e2e/lab`. Both had passed in the run before, and pass on an idle machine. Neither is traced, and neither test was changed.
+The whole run on 3e92274a took 19 minutes, and failed in two tests of `e2e/lab`. The next, on the same code, passed those and failed in one of Python's.
 
-- `TestASickRelayIsNamed`, with 5% loss: a host of that site was called slow from 1.7 s on, and the relay was named only at 5.6 s. `weighHost` may take the lossy relay's own connection for a choked host.
-- `TestASmallMTUThatTheKernelKnowsOfIsNoBlackHole`: after the second fall of the MTU, a trial found TCP four times as fast as UDP. Lanes stayed on TCP, so `mtu_too_small` was never said.
+- `TestASickRelayIsNamed`, with 5% loss, called a healthy host slow. The lossy relay's own connection to that host was choked, and its checkups looked clear. A relay that loses packets to several peers now accuses no host. The test is unchanged.
+- `TestASmallMTUThatTheKernelKnowsOfIsNoBlackHole` found TCP four times as fast as UDP. By its log, UDP's capacity had collapsed with the MTU, and the trial ended before the lanes were called down. A trial or a choice is now dropped once TCP has delivered for half a second with UDP down. The test is unchanged.
+- A test of DiLoCo said that a rank hung. I first looked for a deadlock at its exit, and was wrong: the durations showed that the test took 122 s even when it passed. A loss is said after the job's patience, which the test had set to its own limit for a hang. It now sets 20 s.

@@ -114,3 +114,6 @@ fragment's sync and its use, waited under a millisecond in each of six syncs.
 On one H200 with PyTorch 2.11, 18 of the 20 cases of `test_cuda.py` passed on the client of 9915f0c4. They include the race on reused memory, `Elastic`'s snapshot and repeated sum, an overflow under a scaler, and a rank's death.
 `test_penalties` crashed in Gloo in two of its three forms. By the stacks, PyTorch itself was gathering a gradient: that of a plain `sum()` has a stride of 0, and copying it for an uneven shard takes a collective.
 The test now gives a GPU a dense gradient.
+
+With that, on b3971682, all three forms of the test lost their job: "only some ranks have cleared their gradients". That was Braid's fault. It looked at the gradients in FSDP2's first hook, and a penalty may have added to them by then.
+With offloading the penalty runs on the CPU's thread, so ranks differed by a race. A test on CPUs now gives ranks different orders, and failed in the same way. Braid now also looks as `backward()` begins.

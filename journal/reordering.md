@@ -40,3 +40,7 @@ Credit that counted memory would also cover frames far under 2 KiB, but both end
 | A raised CPU quota was unused until a restart | A busy node reads it every 10 s. `runtime.SetDefaultGOMAXPROCS` would do that too, but adds processors before their threads are known to exist |
 
 Refusals are tested with a stand-in for the socket. No old kernel was run.
+
+## Only lasting reordering is a link's defect
+
+When a relay's delay ended, the packets on their way were overtaken once, and the page named a healthy link. Since 8b6c92a5 a link is named only if its reordering lasts. That changes a diagnosis, and nothing that is sent.

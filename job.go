@@ -58,6 +58,11 @@ type JobConfig struct {
 	// Members lists, by site, the host of each group in turn, counting round. It is for
 	// hosts that run unequal numbers of ranks. A site that is not listed deals its groups to its hosts in order.
 	Members map[string][]int
+	// Dealt, if not zero, is how many of the job's groups any host of a site could run. They are numbered from FirstDealt, and begin as Members says.
+	// Between steps Braid moves them from hosts that hold the job up to their siblings, and [Step.Dealt] says which are this host's. Give about eight for each host.
+	// It took a step with two slow hosts from 3.4 s to 2 (journal/dealt-groups.md). It is off because the caller must bring each input to
+	// whichever host has its group. Set it where a site's gradient is summed among its hosts anyway, as in data parallelism. An elastic job cannot have it.
+	Dealt, FirstDealt int
 	// Weights makes an [Average] count each site so many times, from 1 to 65,535: say,
 	// by its number of ranks or samples. A site that is not listed counts once.
 	Weights  map[string]int
@@ -240,6 +245,9 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err := cfg.checkElastic(); err != nil {
 		return nil, err
 	}
+	if err := cfg.checkDealt(); err != nil {
+		return nil, err
+	}
 	weights, err := e.weigh(hosts, cfg.Weights)
 	if err != nil {
 		return nil, err
@@ -251,7 +259,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
-		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate, Grace: cfg.Grace, KeepPlace: cfg.KeepPlace,
+		Groups: cfg.Groups, Dealt: cfg.Dealt, FirstDealt: cfg.FirstDealt, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate, Grace: cfg.Grace, KeepPlace: cfg.KeepPlace,
 		MinSites: cfg.MinSites, Founding: cfg.Founding, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
 	if err != nil {
 		return nil, err
@@ -462,6 +470,11 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if index < 0 || index > math.MaxInt32 || j.core.Elastic() != nil {
 		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, ErrNoResult)
 	}
+	if j.core.IsDealt(g.number) {
+		if _, err := j.LastDealt(ctx); err != nil {
+			return err
+		}
+	}
 	var fetch *transfer.Download
 	var failure error
 	err := j.await(ctx, func(now time.Time) (done bool) {
@@ -535,14 +548,14 @@ type Group struct {
 
 // Group returns the job's group n. At each site its member is the job's n'th host
 // there, or the n'th of [JobConfig.Members], counting round; it is an error if that is not this host. A job usually
-// has one group for each rank of a site.
+// has one group for each rank of a site. Any host may have a group that is dealt, and use it in the steps whose [Step.Dealt] lists it.
 func (j *Job) Group(n int) (*Group, error) {
 	if n < 0 || n > math.MaxInt32 {
 		return nil, fmt.Errorf("group %d: the number is out of range", n)
 	}
 	now := j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	if member := j.core.LocalMember(uint32(n)); member != j.endpoint.core.Self() {
+	if member := j.core.LocalMember(uint32(n)); member != j.endpoint.core.Self() && !j.core.IsDealt(uint32(n)) {
 		return nil, fmt.Errorf("group %d: its member at this site is host %d, not this one", n, member.ID)
 	}
 	if !j.closed {

@@ -201,6 +201,8 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		return o
 	case g == nil || g.job != j:
 		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
+	case j.core.IsDealt(g.number) && !slices.Contains(s.core.Dealt(), g.number):
+		o.err = fmt.Errorf("%v: in step %d, group %d is dealt to host %d; run those that Step.Dealt lists", spec.Kind, s.number, g.number, s.core.Member(g.number, j.rank).ID)
 	case r > Xor:
 		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average, for example", spec.Kind, r)
 	case g.shift > codec.MaxInputShift, g.shift > 0 && (r != Sum || !spec.Type.Valid() || spec.Type.Integer()):

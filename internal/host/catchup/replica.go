@@ -27,6 +27,7 @@ const (
 	blobState                // a group's, after so many commits
 	blobResults              // all of a group's, in the last of so many commits
 	BlobFirstHash            // of a group's state after the first commit
+	BlobDeals                // where a fixed job's dealt groups were, in the step of that number
 )
 
 // Job is what a replica needs of the job that it serves.

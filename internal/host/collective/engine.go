@@ -4,6 +4,7 @@
 // A step makes an attempt at its operations, which package reduce runs (step.go, op.go). Messages find
 // theirs through inbound.go, or wait until it has begun (deferred.go). When a host holds all its
 // results it votes, and package commit decides the step (job.go). A job that has closed still tells its outcomes (debt.go).
+// Between steps, a fixed job's dealt groups may move to other hosts of their sites (dealing.go).
 //
 // An elastic job's members change (elastic.go), and its open step is then run again
 // (rerun.go). A site that comes back fetches what the members keep for it (package
@@ -42,6 +43,8 @@ const maxClosed = 16
 type Engine struct {
 	// Trace, if set, keeps the steps.
 	Trace *trace.Recorder
+	// DrawPlace, if set, moves the dealt groups of this host's site whatever the loads: see deal.Site.Drawn. It is for the simulator and chaos.
+	DrawPlace func(place, hosts int) int
 
 	*reduce.Host
 
@@ -136,8 +139,11 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 	}
 	m.Frame = f
 	defer j.settle(now)
-	if m.Kind == reduce.KindBatch {
+	switch m.Kind {
+	case reduce.KindBatch:
 		return j.deliverBatch(now, from, m)
+	case reduce.KindReport, reduce.KindDeal, reduce.KindDeals:
+		return j.dealing.deliver(now, from, m)
 	}
 	return j.deliver(now, from, m)
 }

@@ -10,13 +10,17 @@ import (
 )
 
 // Fetch asks a group's other members for the result of one of its operations in
-// the last committed step. It borrows dst until it is done or cancelled.
+// the last committed step. It borrows dst until it is done or cancelled. For a dealt group, Recall must have succeeded.
 func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *transfer.Download {
 	step, ok := j.ledger.LastCommit()
 	var peers []mesh.Host
+	then := j.placement
+	if ok && j.IsDealt(group) {
+		then = j.dealing.last().placement
+	}
 	for rank := range j.sites {
-		if ok && rank != j.rank {
-			peers = append(peers, j.Member(group, rank))
+		if h := then.Host(group, rank); ok && h != j.engine.transport.Self() {
+			peers = append(peers, h)
 		}
 	}
 	if dst == nil {
@@ -43,7 +47,11 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 	case j.step != nil && j.step.number == name.Number: // the asker has heard of the commit first
 		return nil, true
 	// Only the last commit's buffers may be read. Earlier ones have been given back, and may have been unmapped.
-	case name.Kind != catchup.BlobResult || j.last == nil || j.last.number != name.Number || !j.has(asker):
+	case j.last == nil || j.last.number != name.Number || !j.has(asker):
+		return nil, false
+	case name.Kind == catchup.BlobDeals && j.dealing != nil:
+		return transfer.NewBlob(j.dealing.encode(j.last.layout)), false
+	case name.Kind != catchup.BlobResult:
 		return nil, false
 	}
 	o := j.last.op(reduce.Name{Group: name.Group, Index: name.Index})

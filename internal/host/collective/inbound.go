@@ -14,11 +14,16 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m reduce.Message) transport
 	if j.elastic != nil && (!j.elastic.usable || m.View != j.elastic.seen.view) {
 		return transport.Refused // one of the two ends has yet to hear who the members are
 	}
-	if !j.reduction.Admit(now, from, &m) {
-		return transport.Invalid
-	}
 	view, ok := j.ledger.View()
 	next, s := j.ledger.Next(), j.step
+	switch dealt := j.IsDealt(m.Group); {
+	case dealt && m.Step < next && j.joined: // its sender may have had the group then
+		return transport.Repeated
+	case dealt && !j.dealing.judges(m.Name):
+		return transport.Refused
+	case !j.reduction.Admit(now, from, &m):
+		return transport.Invalid
+	}
 	switch {
 	case m.Step < next && j.joined:
 		return transport.Repeated

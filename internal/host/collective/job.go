@@ -31,8 +31,10 @@ type JobConfig struct {
 	Codec         codec.Codec
 	ErrorFeedback bool
 	Patience      time.Duration
-	SliceSize     int           // a multiple of 64, at most reduce.DefaultSliceSize; 0 for that
-	Groups        int           // if not zero, how many the job has
+	SliceSize     int // a multiple of 64, at most reduce.DefaultSliceSize; 0 for that
+	Groups        int // if not zero, how many the job has
+	FirstDealt    int // with Dealt: the groups of a fixed job that may move. See dealing.go
+	Dealt         int
 	Layout        string        // only compared
 	ExcludeLate   bool          // of an elastic job: see elastic.Config
 	Grace         time.Duration // likewise
@@ -60,6 +62,7 @@ type Job struct {
 	ledger    protocol
 	reading   *commit.Reading
 	elastic   *Elastic    // nil unless the members can change
+	dealing   *dealing    // nil unless groups can move
 	local     []mesh.Host // this site's, as listed
 	groups    []uint32    // that have been prepared
 	now       time.Time   // for the ledger's sends
@@ -132,7 +135,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	}
 	self := e.transport.Self()
 	j.reduction = e.NewJob(j.id, reduce.Config{Schedule: cfg.Schedule, Reproducible: cfg.Reproducible, Codec: cfg.Codec,
-		ErrorFeedback: cfg.ErrorFeedback, SliceSize: cfg.SliceSize, Groups: cfg.Groups})
+		ErrorFeedback: cfg.ErrorFeedback, SliceSize: cfg.SliceSize, Groups: max(cfg.Groups-cfg.Dealt, 0), FirstDealt: cfg.FirstDealt, Dealt: cfg.Dealt})
 	j.setMembers(cfg.Hosts, cfg.Weights)
 	j.local = j.placement.Dealt[j.rank]
 	e.joins++
@@ -155,6 +158,9 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	} else {
 		ledger.OtherKind = elastic.Glance
 		j.ledger = fixed.New(ledger, now)
+	}
+	if cfg.Dealt > 0 {
+		j.dealing = newDealing(j)
 	}
 	e.jobs = append(e.jobs, j)
 	e.transport.Access.ReportSoon() // so that the controller plans for these sites before the first step
@@ -217,6 +223,9 @@ func (j *Job) settings() uint64 {
 	if cfg.Grace != 0 {
 		alike += cfg.Grace.String()
 	}
+	if cfg.Dealt != 0 {
+		alike += fmt.Sprint(" dealt ", cfg.FirstDealt, cfg.Dealt)
+	}
 	if cfg.Reproducible {
 		alike += "weighed at the root" // a build whose leaves apply their own weights must not join in
 	}
@@ -242,6 +251,9 @@ func (j *Job) Member(group uint32, rank int) mesh.Host { return j.placement.Host
 
 // Prepare opens sessions with a group's members.
 func (j *Job) Prepare(now time.Time, group uint32) {
+	if j.IsDealt(group) { // that is done whenever it moves
+		return
+	}
 	if !slices.Contains(j.groups, group) {
 		j.groups = append(j.groups, group)
 		j.reduction.ExpectGroups(len(j.groups))
@@ -313,7 +325,7 @@ func (j *Job) Begin(now time.Time) *Step {
 	}
 	view, ok := j.ledger.View()
 	j.next = j.ledger.Skip(j.next)
-	j.stall.blocked = !j.joined || j.step != nil || j.next > j.ledger.Next() || (j.next == j.ledger.Next() && !ok)
+	j.stall.blocked = !j.joined || j.step != nil || j.next > j.ledger.Next() || (j.next == j.ledger.Next() && (!ok || j.awaitsDeals()))
 	if j.stall.blocked {
 		return nil
 	}
@@ -367,6 +379,9 @@ func (j *Job) Close() {
 		e.transport.Unwatch(h)
 	}
 	j.watched = nil
+	if j.dealing != nil {
+		j.dealing.close()
+	}
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
 	j.step = nil
 	e.keepClosed(j)
@@ -399,6 +414,9 @@ func (j *Job) settle(now time.Time) {
 	j.passOnLastWord(now)
 	j.endDecidedStep()
 	j.followMembers(now)
+	if j.dealing != nil && j.dealing.follow(now) {
+		j.Notify()
+	}
 	j.engine.transport.TickBy(j.ledger.Deadline())
 	view, ok := j.ledger.View()
 	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.leaving && j.ledger.Settled(), j.step != nil && j.step.Watched()}

@@ -24,6 +24,7 @@ type Step struct {
 	members mesh.SiteSet
 	replay  *catchup.Replay // if it has already committed, without this site
 	attempt *reduce.Attempt // the latest
+	layout  *layout         // if the job has dealt groups
 	groups  map[uint32][]*Op
 	ops     []*Op
 
@@ -52,6 +53,9 @@ type Step struct {
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
 	s := &Step{job: j, number: number, groups: make(map[uint32][]*Op), stopwatch: newStopwatch(now)}
+	if j.dealing != nil {
+		s.layout = j.dealing.present
+	}
 	s.newAttempt(now, view)
 	return s
 }
@@ -263,6 +267,9 @@ func (s *Step) advance(now time.Time) {
 	if digest, done := s.attempt.Done(); done && !s.voted && !s.spoilt && s.inPresentView() && s.foundersAgree(now) {
 		s.voted, s.stopwatch.voted = true, now
 		s.stopwatch.endWait(now, mesh.Awaited{})
+		if d := s.job.dealing; d != nil {
+			d.report(now, s)
+		}
 		s.job.ledger.Vote(now, s.number, commit.Digest(digest), s.labels)
 	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
 		e.ledger.Await(now, s.number)
@@ -306,6 +313,9 @@ func (s *Step) end(outcome commit.Outcome) {
 	}
 	if j.elastic != nil {
 		j.elastic.StepEnded(outcome, s.members)
+	}
+	if j.dealing != nil {
+		j.dealing.ended(j.now, s)
 	}
 	s.copies = nil
 	j.Notify()

@@ -30,7 +30,7 @@ func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lende
 	if o == nil || j.rank != 0 || o.member.work == 0 || now.Sub(o.heard) >= capacityLife || !(o.busy || (limited && !c.leafBound)) {
 		return l, false
 	}
-	n, scale := float64(len(j.sites)), float64(len(j.placement.Dealt[rank]))/float64(len(j.placement.Dealt[0]))
+	n, scale := float64(len(j.sites)), j.scale(group, rank)
 	l.rates[0] = max(o.member.rate*scale, 1)
 	if limited {
 		l.rates[0] = j.capacities[l.member].rate * scale

@@ -99,7 +99,7 @@ func (a *Attempt) partOfSite(now time.Time) float64 {
 			}
 		}
 	}
-	return 1 / float64(len(j.placement.Hosts[j.rank]))
+	return j.listedPart()
 }
 
 // assign gives trees to as many slices as keep the links busy.

@@ -64,6 +64,7 @@ type Attempt struct {
 	told         telling
 	asking       asking
 	handing      handing
+	strain       strain
 
 	// At an adder.
 	adding map[addedOp]*Op

@@ -71,7 +71,7 @@ func (h *Host) hasLag(site mesh.Site) bool {
 // followCapacity measures this host, and tells the others.
 func (a *Attempt) followCapacity(now time.Time) {
 	j, m := a.job, &a.job.host.meter
-	if len(j.sites) <= 2 || a.pending == 0 { // two members can take nothing off each other
+	if (len(j.sites) <= 2 && j.cfg.Dealt == 0) || a.pending == 0 { // two members can take nothing off each other
 		return
 	}
 	if now.Sub(m.sampled) >= meterEvery {
@@ -82,12 +82,14 @@ func (a *Attempt) followCapacity(now time.Time) {
 		}
 		m.alone = j.fewLimited(now)
 		m.sample(now, ports.Carried, behind)
+		a.strain.note(m)
 		a.tried = a.tried || a.keepsUp(now, ports)
 		if slices.ContainsFunc(j.sites, j.host.hasLag) {
 			a.lagged, j.calmSteps = true, 0
 		}
 	}
 	switch {
+	case len(j.sites) <= 2:
 	case m.capacity > 0:
 		j.limitSeen = now
 		a.tell(now, capacity{rate: m.capacity, limited: true})
@@ -187,7 +189,7 @@ func (a *Attempt) column(now time.Time, group uint32) column {
 		if known.rate == 0 || now.Sub(known.heard) >= capacityLife {
 			continue
 		}
-		c.rates[rank] = known.rate * float64(len(j.placement.Dealt[rank])) / float64(len(j.placement.Dealt[j.rank]))
+		c.rates[rank] = known.rate * j.scale(group, rank)
 		if known.limited {
 			c.limited = c.limited.With(mesh.Site(rank))
 			c.slowest, fastest = min(c.slowest, c.rates[rank]), max(fastest, c.rates[rank])

@@ -52,7 +52,7 @@ func (a *Attempt) endsWithin(span time.Duration) bool { return a.takes(a.missing
 func (a *Attempt) takes(work int) time.Duration {
 	j := a.job
 	rate, _ := j.scheduler.Pace(a.now)
-	part := 1 / float64(len(j.placement.Hosts[j.rank]))
+	part := j.listedPart()
 	if j.siblings.busy {
 		part = j.siblings.part
 	}

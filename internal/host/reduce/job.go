@@ -21,12 +21,13 @@ const (
 
 // Config must be the same at every member.
 type Config struct {
-	Schedule      Schedule
-	Reproducible  bool
-	Codec         codec.Codec
-	ErrorFeedback bool
-	SliceSize     int // a multiple of 64, at most DefaultSliceSize
-	Groups        int // if not zero, how many the job has
+	Schedule          Schedule
+	Reproducible      bool
+	Codec             codec.Codec
+	ErrorFeedback     bool
+	SliceSize         int // a multiple of 64, at most DefaultSliceSize
+	Groups            int // if not zero, how many the job has, besides those that are dealt
+	FirstDealt, Dealt int // see moves.go
 }
 
 // Job is what one host's attempts at a job's steps share.

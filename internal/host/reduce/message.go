@@ -80,6 +80,6 @@ func Decode(payload []byte) (Message, error) {
 		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.Body = r.Rest()
-	r.Require(((m.Kind >= kindBegun && m.Kind < kinds) || m.Kind == KindBatch) && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(((m.Kind >= kindBegun && m.Kind < kinds) || (m.Kind >= KindBatch && m.Kind <= KindDeals)) && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -123,7 +123,7 @@ func (o *Op) addedEverywhere() bool { return o.direct && o.spec.reduces() && o.s
 func (o *Op) offerOpening(now time.Time) {
 	a, j := o.attempt, o.attempt.job
 	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
-	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups()
+	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups(o.name.Group)
 	f := a.fitter(now, o.name.Group, &a.offered)
 	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
 	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
@@ -138,8 +138,11 @@ func (o *Op) offerOpening(now time.Time) {
 }
 
 // likelyGroups returns how many may share the links in a step. A step of one group says nothing of the next.
-func (a *Attempt) likelyGroups() int {
+func (a *Attempt) likelyGroups(group uint32) int {
 	j, hosts := a.job, len(a.job.placement.Dealt[0])
+	if j.IsDealt(group) {
+		return j.cfg.Dealt
+	}
 	j.mostGroups = max(j.mostGroups, len(a.groups))
 	return cmp.Or(j.cfg.Groups, hosts*j.mostGroups)
 }

@@ -121,6 +121,8 @@ type Job struct {
 	// MinSites makes the job elastic. A site that comes back first fetches StateBytes.
 	MinSites   int   `json:"min_sites,omitempty"`
 	StateBytes int64 `json:"state_bytes,omitempty"`
+	// Dealt lets the rings move among a site's hosts between steps.
+	Dealt bool `json:"dealt,omitempty"`
 	// GraceS, if not zero, is how long a step of an elastic job waits for a late site.
 	GraceS float64 `json:"grace_s,omitempty"`
 }

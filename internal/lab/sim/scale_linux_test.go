@@ -35,6 +35,7 @@ var (
 	scaleLane    = flag.Float64("lane", 500, "lane_mbps")
 	scaleCodec   = flag.String("codec", "raw", "how a step's values travel")
 	scaleType    = flag.String("dtype", "bf16", "their type")
+	scaleDealt   = flag.Bool("dealt", false, "a scenario's groups are dealt, whatever it says")
 	scalePackets = flag.Bool("packets", false, "use real lanes in busy runs too, which is much slower")
 )
 
@@ -110,6 +111,7 @@ type bulkJob struct {
 	dtype   tensor.DType
 	kind    collective.Kind
 	root    uint8 // of a broadcast
+	dealt   int
 	// backward is the time over which a step's groups become ready, one after another.
 	backward time.Duration
 	summed   time.Duration   // when the last result came
@@ -117,8 +119,11 @@ type bulkJob struct {
 }
 
 // joinBulk starts a job at all sites but some.
-func (s *script) joinBulk(without ...mesh.Site) *bulkJob {
-	b := &bulkJob{script: s, kind: collective.AllReduce}
+func (s *script) joinBulk(without ...mesh.Site) *bulkJob { return s.joinDealt(0, without...) }
+
+// joinDealt is joinBulk for a job with so many dealt groups. Unless that is 0, its steps have just those.
+func (s *script) joinDealt(groups int, without ...mesh.Site) *bulkJob {
+	b := &bulkJob{script: s, dealt: groups, kind: collective.AllReduce}
 	b.hosts = slices.DeleteFunc(s.live(hostRole), func(p *process) bool { return slices.Contains(without, p.site) })
 	hosts := slices.DeleteFunc(s.everyHost(), func(site []mesh.Host) bool { return slices.Contains(without, site[0].Site) })
 	for _, site := range hosts {
@@ -130,7 +135,7 @@ func (s *script) joinBulk(without ...mesh.Site) *bulkJob {
 	s.expect(codecErr == nil && typeErr == nil, "%v", errors.Join(codecErr, typeErr))
 	for _, p := range b.hosts {
 		p.run(func() {
-			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: hosts, Codec: b.codec})
+			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: hosts, Codec: b.codec, Dealt: groups})
 			s.expect(err == nil, "%v", err)
 			b.cores = append(b.cores, core)
 		})
@@ -159,12 +164,20 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 	b.held = make([]time.Duration, len(b.hosts))
 	for i, p := range b.hosts {
 		rank := slices.Index(b.members, p.site)
-		p.run(func() {
+		var begin func()
+		begin = func() {
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				b.cores[i].Prepare(p.now(), uint32(group))
 			}
 			steps[i] = b.cores[i].Begin(p.now())
-			for group := p.id; group < groups; group += b.config.hosts[p.site] {
+			if steps[i] == nil { // a deal is on its way
+				p.after(time.Millisecond, begin)
+				return
+			}
+			for group := range groups {
+				if steps[i].Member(uint32(group), rank) != p.machine.host() {
+					continue
+				}
 				spec := op.spec
 				spec.Size = int(sizes[group])
 				result := dst[rank][:spec.ResultSize(rank, op.ranks)]
@@ -178,7 +191,8 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 				})
 			}
 			p.once(b.backward, func() { steps[i].Seal(p.now()) })
-		})
+		}
+		p.run(begin)
 	}
 	b.until("the step commits", func() bool {
 		return !slices.ContainsFunc(steps, func(s *collective.Step) bool {
@@ -194,6 +208,18 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 		b.expect(op.right(rank, dst[rank]), "site %d has a wrong result", rank)
 	}
 	return b.now - start
+}
+
+// moved returns how many groups are not at their listed hosts, for the next step.
+func (b *bulkJob) moved() (count int) {
+	for i, p := range b.hosts {
+		for _, group := range b.cores[i].Dealt() {
+			if int(group)%b.config.hosts[p.site] != p.id {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // once is after, but does at once what is due at once.

@@ -102,6 +102,7 @@ type stepFigures struct {
 	Held                              [3]float64 // when half of the hosts held their results, nine in ten, and the last
 	Resent                            uint64     // chunks, so far
 	Named                             []string   // the machines that are said to be sick
+	Moved                             int        // the groups that are then away from their listed hosts
 }
 
 func (f stepFigures) String() string {
@@ -160,7 +161,11 @@ func (m measurement) run(t *testing.T) (got figures) {
 		site, _ := sc.SiteIndex(name)
 		without = append(without, mesh.Site(site))
 	}
-	job := s.joinBulk(without...)
+	dealt := 0
+	if sc.Job.Dealt || *scaleDealt {
+		dealt = sc.Job.Rings
+	}
+	job := s.joinDealt(dealt, without...)
 	shrink, err := least.Shrink(*scaleCodec, *scaleType)
 	s.expect(err == nil, "%v", err)
 	shrink *= *scenarioShare
@@ -218,7 +223,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 		got.sync += took.Seconds() / float64(m.steps)
 		got.least += leastS / float64(m.steps)
 		got.floor += floorS / float64(m.steps)
-		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), leastS, floorS, quantiles(job.held), s.stats().Resent, s.named()})
+		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), leastS, floorS, quantiles(job.held), s.stats().Resent, s.named(), job.moved()})
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}

@@ -141,7 +141,13 @@ func (f findings) print() {
 				held[k] += at / float64(len(f.Worlds)*len(w.Steps))
 			}
 		}
-		fmt.Printf("from %5.1f s: %.2f\n", w.Steps[0].Start, syncs[i])
+		fmt.Printf("from %5.1f s: %.2f", w.Steps[0].Start, syncs[i])
+		for k, step := range w.Steps {
+			if step.Moved != w.Steps[max(k, 1)-1].Moved || (k == 0 && step.Moved > 0) {
+				fmt.Printf(", %d moved after step %d", step.Moved, k)
+			}
+		}
+		fmt.Println()
 	}
 	all := slices.Concat(syncs...)
 	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.3f, least %.3f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(leasts), meanOf(floors))

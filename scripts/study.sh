@@ -22,7 +22,7 @@ else
 	two-slow-hosts | full-relays | blinking-link-of-six | long-bursts | swings) shape=(-shrink 100 -relays 4 -hosts 2 -lane 20) ;;
 	noisy-tenth | full-hosts) shape=(-shrink 100 -relays 4 -hosts 4 -lane 20) ;;
 	full-relays-wide) shape=(-shrink 100 -relays 10 -hosts 2 -lane 8) ;;
-	stolen-host) shape=(-shrink 100 -relays 4 -hosts 10 -lane 20) ;;
+	stolen-host | stolen-for-long) shape=(-shrink 100 -relays 4 -hosts 10 -lane 20) ;;
 	busy-relays) shape=(-shrink 100 -relays 8 -hosts 2 -lane 10) ;;
 	packet-bound) shape=(-shrink 25 -relays 4 -hosts 2 -lane 80) ;;
 	metros) shape=(-shrink 50 -relays 2 -hosts 1) ;;

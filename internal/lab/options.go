@@ -45,6 +45,7 @@ type Options struct {
 	DType        string
 	Values       gradient.Values // default: floats, or mixed if the scenario has faults
 	Reproducible bool
+	Dealt        bool          // the rings may move, whatever the scenario says
 	StartAtS     float64       // where on the traces' clock step 0 starts
 	Timeout      time.Duration // the limit on starting up, and on one step with its retries
 	Clusters     int           // independent ones, which run the scenario at once on the same links
@@ -172,6 +173,7 @@ func (o *Options) load() (*scenario.Scenario, error) {
 		}
 	}
 	sc.Job.Without = slices.Concat(sc.Job.Without, o.Without)
+	sc.Job.Dealt = sc.Job.Dealt || o.Dealt
 	sc.Job.DType = cmp.Or(o.DType, sc.Job.DType)
 	sc.Job.Rings, sc.Job.Steps = cmp.Or(o.Rings, sc.Job.Rings), cmp.Or(o.Steps, sc.Job.Steps)
 	if o.ComputeS != nil {

@@ -38,6 +38,7 @@ type Report struct {
 	Paths         string          `json:"paths"`
 	Lanes         string          `json:"lanes"`
 	Reproducible  bool            `json:"reproducible"`
+	Dealt         bool            `json:"dealt,omitempty"`
 	Seed          uint64          `json:"seed"`
 	Cores         int             `json:"cores"`
 	Floor         floor.Family    `json:"floor"`
@@ -141,7 +142,7 @@ func newReport(sc *scenario.Scenario, o *Options, unshaped string) *Report {
 		Scenario: sc.Name, Scale: o.Scale, Sites: len(sc.Sites),
 		Rings: sc.Job.Rings, GradientBytes: sc.Job.Bytes, PlannedSteps: sc.Job.Steps, ComputeS: sc.Job.ComputeS,
 		DType: sc.Job.DType, Values: o.Values, BackwardS: sc.Job.BackwardS,
-		Schedule: o.Schedule, Codec: o.Codec, Paths: o.Paths, Lanes: o.Lanes, Reproducible: o.Reproducible,
+		Schedule: o.Schedule, Codec: o.Codec, Paths: o.Paths, Lanes: o.Lanes, Reproducible: o.Reproducible, Dealt: sc.Job.Dealt,
 		Seed: o.Network.Seed, Cores: runtime.NumCPU(), Floor: floorOf(sc, o), Unshaped: unshaped, Steps: []Step{},
 	}
 	for _, site := range sc.Sites {

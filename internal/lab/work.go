@@ -25,7 +25,7 @@ func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
 		if err != nil {
 			return nil, err
 		}
-		work.Grace = scenario.Seconds(sc.Job.GraceS)
+		work.Grace, work.Dealt = scenario.Seconds(sc.Job.GraceS), sc.Job.Dealt
 		work.MinSites, work.StateShard = sc.Job.MinSites, int(sc.Job.StateBytes)/sc.Job.Rings/format.Size()*format.Size()
 		for _, size := range scenario.Sizes(sc.Job.Bytes, sc.Job.Rings, sc.Job.Skew, int64(format.Size())) {
 			work.Shards = append(work.Shards, int(size))

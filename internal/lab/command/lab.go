@@ -61,6 +61,8 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.StringVar((*string)(&options.Values), "values", "", cli.ValuesUsage+" (default: floats, or mixed if the scenario has faults)")
 	// Off because it is slower, 3.49 s against 2.69 (journal/schedule.md). Turn it on to time or check what braid.JobConfig.Reproducible gains.
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")
+	// Off because sharded training cannot move its shards. Turn it on to time what braid.JobConfig.Dealt gains beside slow hosts (journal/dealt-groups.md).
+	flags.BoolVar(&options.Dealt, "dealt", false, "let the shards move among a site's hosts between steps, as they may in data parallelism")
 	flags.Float64Var(&options.StartAtS, "start-at", 0, "`seconds` into the capacity traces at which step 0 starts")
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
 	flags.StringVar(&reportFile, "report", "", "write the report to this JSON `file`")

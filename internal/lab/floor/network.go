@@ -78,7 +78,7 @@ func meanNetwork(sc *scenario.Scenario, faults spells, startS, spanS float64) (n
 	for _, site := range sc.Sites {
 		uplink := site.WANMbps * bytesPerMbit
 		hosts := meanMachines(faults, scenario.KindHost, site.Name, site.Hosts, spanS)
-		if hosts != nil && sc.Job.Bytes > 0 {
+		if hosts != nil && sc.Job.Bytes > 0 && !sc.Job.Dealt {
 			for ring, size := range scenario.Sizes(sc.Job.Bytes, sc.Job.Rings, sc.Job.Skew, 1) {
 				hosts[ring%len(hosts)].Owns += float64(size) / float64(sc.Job.Bytes)
 			}

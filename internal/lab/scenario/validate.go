@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/braid-net/braid/internal/host/deal"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -178,6 +179,7 @@ func (c *checker) checkJob(job Job) {
 	c.require(members > 0, "job.without", "it leaves the job no site; name fewer")
 	c.require(len(job.Without) == 0 || len(c.Streams) == 0, "job.without", "a scenario with streams must have all its sites; remove one or the other")
 	c.between("job.min_sites", float64(job.MinSites), 0, float64(members))
+	c.require(!job.Dealt || job.Rings <= deal.MaxGroups, "job.dealt", "at most %d rings can be dealt", deal.MaxGroups)
 	c.require(!job.Dealt || job.MinSites == 0, "job.dealt", "an elastic job's rings stay where its state is")
 	c.between("job.grace_s", job.GraceS, 0, maxSeconds)
 	c.require(job.GraceS == 0 || job.MinSites > 0, "job.grace_s", "only an elastic job can have a grace; give min_sites")

@@ -165,6 +165,7 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 				r.voters = append(r.voters, a.trainer.process)
 			}
 		}
+		j.judgeDeal(step, r)
 		return
 	}
 	j.aborted++
@@ -210,11 +211,9 @@ func (j *job) rejoined(p *process, ledger collective.Ledger) {
 }
 
 // holder returns another member of a group that must be able to serve a step's results, or nil.
-func (j *job) holder(t *trainer, step uint64, group uint32) *process {
-	for rank := range j.cfg.Hosts {
-		h := t.core.Member(group, rank)
-		a := j.record(step).attempts[j.world.hostAt[h.Site][h.ID]]
-		if a != nil && a.committed && !a.trainer.dead {
+func (j *job) holder(step uint64, group uint32) *process {
+	for _, m := range j.members {
+		if a := j.record(step).attempts[m]; a != nil && a.committed && !a.trainer.dead && a.has(group) {
 			return a.trainer.process
 		}
 	}

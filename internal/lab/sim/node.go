@@ -137,6 +137,9 @@ func (p *process) startHost(relays []uint8) {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)
 	}
+	if w.moves {
+		core.Collectives.DrawPlace = drawPlaces(w.rand)
+	}
 	if w.adders {
 		core.Collectives.DrawAdder = func() uint8 { return oneOf[uint8](w.rand, 0, 1, 1, 2) }
 	}

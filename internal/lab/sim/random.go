@@ -199,6 +199,9 @@ func (w *world) randomJob(name string) {
 	if cfg.SliceSize == 0 {
 		most, t.groups, t.compute = 300e3, 1, 1500*time.Millisecond
 	}
+	if w.moves {
+		drawDealt(r, &cfg, &t)
+	}
 	seed := r.Uint64()
 	cfg.Codec, cfg.ErrorFeedback = randomCodec(rand.New(rand.NewPCG(seed, 0)), cfg.Reproducible)
 	t.work = func(commits uint64, group uint32) []collective.Spec {

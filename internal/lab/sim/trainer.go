@@ -23,6 +23,7 @@ type trainer struct {
 	task task
 
 	joined, lost, resting bool
+	recalling             bool // it has joined, and has yet to start its fetches
 	fetches               []fetch
 	attempt               *attempt // begun and not decided
 	returned              *attempt // the last whose buffers it has got back
@@ -80,7 +81,7 @@ func (t *trainer) String() string {
 }
 
 func (t *trainer) finished() bool {
-	return t.joined && len(t.fetches) == 0 && t.attempt == nil && t.core.Ledger().Commits() >= t.job.target
+	return t.joined && !t.recalling && len(t.fetches) == 0 && t.attempt == nil && t.core.Ledger().Commits() >= t.job.target
 }
 
 func (t *trainer) work() {
@@ -98,12 +99,14 @@ func (t *trainer) work() {
 		j.judgeLoss(t)
 	}
 	if !t.joined && t.core.Joined() {
-		t.joined = true
+		t.joined, t.recalling = true, true
 		j.rejoined(t.process, ledger)
-		t.startFetches()
+	}
+	if t.recalling {
+		t.recalling = !t.startFetches()
 	}
 	t.fetches = slices.DeleteFunc(t.fetches, t.fetchEnded)
-	if t.joined && !t.lost && !t.resting && t.attempt == nil && len(t.fetches) == 0 && !t.finished() {
+	if t.joined && !t.lost && !t.resting && !t.recalling && t.attempt == nil && len(t.fetches) == 0 && !t.finished() {
 		if s := t.core.Begin(t.now()); s != nil {
 			t.begin(s)
 		}
@@ -114,17 +117,23 @@ func (t *trainer) member(group uint32) bool {
 	return t.core.Member(group, t.core.Rank()) == t.machine.host()
 }
 
-func (t *trainer) startFetches() {
+// startFetches reports whether it has, or must be called again.
+func (t *trainer) startFetches() bool {
 	step, ok := t.core.Ledger().LastCommit()
 	if !ok {
-		return
+		return true
+	}
+	dealt, done := t.recall(step)
+	if !done {
+		return false
 	}
 	for _, op := range t.job.operations(step, t.core.Ledger().Commits()-1) {
-		if t.member(op.group) {
+		if slices.Contains(dealt, op.group) || (!t.core.IsDealt(op.group) && t.member(op.group)) {
 			dst, _ := op.buffers(t.core.Rank())
 			t.fetches = append(t.fetches, fetch{t.core.Fetch(t.now(), op.group, op.index, dst), step, op, dst})
 		}
 	}
+	return true
 }
 
 func (t *trainer) fetchEnded(f fetch) bool {
@@ -137,7 +146,7 @@ func (t *trainer) fetchEnded(f fetch) bool {
 			t.world.violate("%v: %v fetched a wrong result of step %d", t.job, t.process, f.step)
 		}
 	case f.op.spec.Shared():
-		if holder := t.job.holder(t, f.step, f.op.group); holder != nil {
+		if holder := t.job.holder(f.step, f.op.group); holder != nil {
 			t.world.violate("%v: %v could not fetch the result of step %d, which %v holds: %v", t.job, t.process, f.step, holder, err)
 		}
 	}
@@ -153,7 +162,7 @@ func (t *trainer) begin(s *collective.Step) {
 		if j.forgotten(a.record) {
 			op.agreed = nil // a step that is taken afresh may round differently
 		}
-		if t.member(op.group) {
+		if a.has(op.group) {
 			ops = append(ops, op)
 		}
 	}

@@ -52,6 +52,7 @@ type config struct {
 	coarse        bool    // lanes carry whole frames: see coarse.go
 	stolen        bool    // machines lose time, or handle few packets
 	adders        bool    // leaders name them at random
+	moves         bool    // jobs have dealt groups, which move at random
 	everyKind     bool    // of operation is drawn
 }
 

@@ -27,7 +27,12 @@ type trainer struct {
 	format gradient.Format
 	values gradient.Values
 	codec  string
-	shards []shard
+	shards []shard // that this host has now
+
+	dealt    bool
+	sizes    []int // by ring
+	backward time.Duration
+	known    map[int]shard // by ring: all that it has had
 
 	step      int
 	gradients *gradient.Step
@@ -59,24 +64,27 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 	if err := errors.Join(dtypeErr, formatErr, scheduleErr, codecErr); err != nil {
 		return nil, err
 	}
+	dealt := 0
+	if work.Dealt {
+		dealt = len(work.Shards)
+	}
 	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible, Codec: codec,
-		MinSites: work.MinSites, Grace: work.Grace})
+		MinSites: work.MinSites, Grace: work.Grace, Dealt: dealt})
 	if err != nil {
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
 	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values, codec: work.Codec,
-		elastic: work.MinSites > 0, graced: work.Grace > 0, life: ctx, stateSize: work.StateShard}
+		elastic: work.MinSites > 0, graced: work.Grace > 0, life: ctx, stateSize: work.StateShard,
+		dealt: work.Dealt, sizes: work.Shards, backward: work.Backward, known: map[int]shard{}}
+	var rings []int
 	hosts := len(work.Hosts[endpoint.Addr().Site])
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
-		group, err := job.Group(ring)
-		if err != nil {
-			job.Close()
-			return nil, fmt.Errorf("open ring %d: %w", ring, err)
-		}
-		size := work.Shards[ring]
-		lead := time.Duration(float64(work.Backward) * (1 - float64(ring+1)/float64(len(work.Shards))))
-		t.shards = append(t.shards, shard{ring, group, lead, make([]byte, size), [2][]byte{touched(size), touched(size)}})
+		rings = append(rings, ring)
+	}
+	if _, err := t.hold(rings); err != nil {
+		job.Close()
+		return nil, err
 	}
 	if job.Behind() {
 		t.standBy(nil)
@@ -91,6 +99,9 @@ func (t *trainer) gradientsOf(step int) *gradient.Step {
 func (t *trainer) prepare(step int) {
 	t.step, t.committed = step, false
 	t.gradients = t.gradientsOf(step)
+	if t.dealt {
+		_, _ = t.hold(t.job.NextDealt()) // any host may open a dealt group
+	}
 	rank := t.job.Rank()
 	t.eachShard(func(_ int, s shard) { t.gradients.Fill(s.src, s.ring, rank) })
 }
@@ -148,6 +159,9 @@ func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *worklo
 	t.open = nil
 	if t.graced {
 		return t.attemptWithGrace(ctx, step, entry, finished)
+	}
+	if err := t.followDeal(step.Dealt()); err != nil {
+		return err
 	}
 	ops := t.submit(ctx, step, entry, t.step)
 	summed, concluded := make(chan time.Time, 1), make(chan struct{})
@@ -207,6 +221,10 @@ func (t *trainer) conclude(step *braid.Step, err error, summed func() time.Time,
 // fetch copies the committed step's results from peers.
 func (t *trainer) fetch(ctx context.Context) error {
 	t.log.Info("fetching the committed result", "step", t.step)
+	rings, err := t.job.LastDealt(ctx)
+	if err := errors.Join(err, t.followDeal(rings)); err != nil {
+		return err
+	}
 	slots, results := make(chan struct{}, fetchesAtOnce), make(chan error, len(t.shards))
 	for _, s := range t.shards {
 		slots <- struct{}{}

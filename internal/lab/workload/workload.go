@@ -22,6 +22,7 @@ type Workload struct {
 	Seed         uint64
 	Hosts        map[string][]int // the job's, by site
 	Shards       []int            // bytes in each ring's shard; none without a job
+	Dealt        bool             // the rings may move among a site's hosts
 	DType        string
 	Values       gradient.Values
 	Backward     time.Duration // over which the shards become ready, the last as the host enters

@@ -108,6 +108,7 @@ e2e-chaos e2e-lab: e2e-%: test-deps
 chaos: build ## Check every promise under hundreds of random faults (minutes)
 	bin/braid lab chaos --runs 30 --parallel 4 --min-steps 2000 --min-faults 500
 	bin/braid lab chaos --grace --seed 31 --runs 10 --parallel 4
+	bin/braid lab chaos --dealt --seed 41 --runs 6 --parallel 4
 
 audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a new seed (seven minutes)
 	$(PYTHON) e2e/audit/audit.py $(AUDIT)

@@ -88,12 +88,15 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	if c.Lanes != "" {
 		flags += " --lanes " + c.Lanes
 	}
+	if c.Dealt {
+		flags += " --dealt"
+	}
 	if c.Grace {
 		flags += " --grace"
 	}
 	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir, "--sites", fmt.Sprint(c.Sites),
 		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--calm", fmt.Sprint(c.Calm),
-		"--lanes", c.Lanes, "--hang", c.Hang.String(), fmt.Sprint("--grace=", c.Grace))
+		"--lanes", c.Lanes, "--hang", c.Hang.String(), fmt.Sprint("--grace=", c.Grace), fmt.Sprint("--dealt=", c.Dealt))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint

@@ -59,6 +59,8 @@ type Options struct {
 	Dir string
 	// Grace gives the elastic job one, and hosts that are late.
 	Grace bool
+	// Dealt gives the fixed jobs groups that move at random between steps.
+	Dealt bool
 }
 
 type run struct {
@@ -95,6 +97,9 @@ func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 
 func perform(ctx context.Context, o Options) (err error) {
 	setup, network := drawCluster(o.Seed, o.Lanes, o.Sites)
+	for i := range setup.Jobs {
+		setup.Jobs[i].Dealt = o.Dealt
+	}
 	if o.Grace {
 		setup.Elastic.Grace = drawGrace(o.Seed)
 	}

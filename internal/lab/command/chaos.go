@@ -65,6 +65,8 @@ func addChaosRunFlags(cmd *cobra.Command, options *chaos.Options) {
 	flags.DurationVar(&options.Hang, "hang", chaos.DefaultHang, "how long progress that is owed may take")
 	// Off because the judge must then excuse sites that were late (journal/grace.md). Turn it on to check the grace itself; it has no gain to measure.
 	flags.BoolVar(&options.Grace, "grace", false, "give the elastic job a grace, late hosts and broadcasts")
+	// Off because most jobs' groups stay. Turn it on to check moves (journal/dealt-groups.md); it has no gain to measure.
+	flags.BoolVar(&options.Dealt, "dealt", false, "have the fixed jobs' groups move at random among a site's hosts")
 	cli.CompleteFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }
 
@@ -115,7 +117,7 @@ func newChaosClientCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return client.Run(cmd.Context(), args[0], args[1], chaos.DrawAdders)
+			return client.Run(cmd.Context(), args[0], args[1], chaos.DrawLoads)
 		},
 	}
 }

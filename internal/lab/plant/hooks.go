@@ -38,6 +38,12 @@ var hooks = []hook{
 		`},
 	{file: "host/stream/send.go", at: "if o.stalled", after: " && !plant.On(plant.BusyStalls)"},
 	{file: "host/collective/deferred.go", at: "all.count >= maxDeferred", after: " || plant.On(plant.BlindRetries)"},
+	{file: "host/collective/dealing.go", at: "l.placement.Host(group, j.rank) == j.engine.transport.Self()", after: " && (!plant.On(plant.MoveLost) || j.LocalMember(group) == j.engine.transport.Self())"},
+	{file: "host/collective/dealing.go", at: "clear(d.rounds)", after: `
+		if plant.On(plant.MoveOutlivesView) {
+			return true
+		}`},
+	{file: "host/reduce/moves.go", at: "!p.Alike(j.placement, group)", after: " && !plant.On(plant.MoveKeepsOpening)"},
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
 	{file: "host/reduce/adding.go", at: "t.sum.Own = own.B", after: "\nt.plantAtSibling()"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},

@@ -25,6 +25,11 @@ const (
 	SiblingDoubles Bug = "sibling-doubles"  // it adds a term twice
 	SiblingBitFlip Bug = "sibling-bit-flip" // the member's input changes in its memory, which the check of the sum must find
 
+	// Where dealt groups move.
+	MoveLost         Bug = "move-lost"          // a group that has moved is not listed to its new host's caller
+	MoveKeepsOpening Bug = "move-keeps-opening" // a group's old members begin it by an opening that the new one lacks
+	MoveOutlivesView Bug = "move-outlives-view" // groups stay where they had moved to, though a host that has restarted cannot know that
+
 	// In elastic jobs.
 	TwoMemberships Bug = "two-memberships"  // a site leaves out those it cannot hear, with no majority
 	ExcludedInput  Bug = "excluded-input"   // a result is kept though one of its sites has been left out

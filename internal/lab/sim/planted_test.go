@@ -56,6 +56,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.BlindRetries:     "less than a share",
 		plant.LostNotice:       "has not finished the step",
 		plant.StaleView:        "two histories",
+		plant.MoveLost:         "was dealt to 0 hosts",
+		plant.MoveKeepsOpening: "for no reason|has not finished the step",
+		plant.MoveOutlivesView: "was dealt to . hosts|has not finished the step",
 		plant.FalseTie:         "are tied, though they are independent",
 		plant.NoFence:          "two runs",
 		plant.NoAnchor:         "was lost with no cause",
@@ -105,6 +108,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestLaunchSeeds"}
 	case plant.SiblingDrops, plant.SiblingDoubles, plant.SiblingBitFlip:
 		return []string{"TestAdderSeeds", "TestElasticAdderSeeds"}
+	case plant.MoveLost, plant.MoveKeepsOpening, plant.MoveOutlivesView:
+		return []string{"TestMoveSeeds"}
 	case plant.NoAnchor:
 		return []string{"TestOnlyRelaySeeds"}
 	case plant.AnyDisk, plant.StaleAnchor:

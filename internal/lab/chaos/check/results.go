@@ -25,9 +25,9 @@ func (j *job) judgeResult(s *step, host record.Host, op record.Op, promise Promi
 }
 
 func (j *job) compare(s *step, host record.Host, op record.Op) error {
-	members := j.spec.Members(op.Group)
+	members := j.membersOf(s, op.Group)
 	rank := slices.Index(members, host)
-	if rank < 0 {
+	if rank < 0 || len(members) != len(j.spec.Sites()) {
 		return errors.New("it is not a member")
 	}
 	which := [2]int{op.Group, op.Index}

@@ -98,21 +98,21 @@ func (j *job) join(s *step, e record.Event) {
 }
 
 func (j *job) fetch(s *step, e record.Event) {
+	j.judgeRecall(s, e)
 	for _, op := range e.Ops {
 		if op.Error == "" {
 			j.Fetches++
 			j.judgeResult(s, e.Host, op, CatchingUp)
 			continue
 		}
-		// Only a process that took part in the step holds its result.
-		held := slices.ContainsFunc(j.spec.Members(op.Group), func(peer record.Host) bool {
-			return !j.unsettled[peer] && j.joined[peer] < len(j.commits)
-		})
-		if held && op.Kind != record.ReduceScatter {
+		if slices.ContainsFunc(j.membersOf(s, op.Group), j.holdsLast) && op.Kind != record.ReduceScatter {
 			j.violate(CatchingUp, "%s could not fetch %+v of %s, which a peer holds: %s", e.Host, op.Call, j.name(s), op.Error)
 		}
 	}
 }
+
+// holdsLast reports whether a host surely has the last commit's results. Only a process that took part in the step does.
+func (j *job) holdsLast(h record.Host) bool { return !j.unsettled[h] && j.joined[h] < len(j.commits) }
 
 func (j *job) enter(s *step, e record.Event) {
 	if next, ok := j.next[e.Host]; ok && next != e.Step && !j.mayJump(next, e) {
@@ -223,6 +223,7 @@ func (j *job) decide(s *step, outcome record.Outcome, witness string) {
 			j.violate(OneOutcome, "%s was commit %d to %s, and %d in truth", j.name(s), e.Commits, host, len(j.commits))
 		}
 	}
+	j.judgeDeal(s)
 	if j.mismatched(s) {
 		j.violate(OneOutcome, "%s committed at %s, though its members' calls differ", j.name(s), witness)
 	}

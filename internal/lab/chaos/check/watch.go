@@ -181,7 +181,7 @@ func (w *Watch) remembering(job *record.Job, sites []string) (n int) {
 func (w *Watch) unvoted(job *record.Job, host record.Host) bool {
 	step := w.latest[member{job.Name, host}]
 	return w.kills == 1 && slices.ContainsFunc(step.Ops, func(op record.Op) bool {
-		return op.Kind == record.AllReduce && op.Count > 0 && slices.ContainsFunc(job.Members(op.Group), func(h record.Host) bool {
+		return op.Kind == record.AllReduce && op.Count > 0 && !job.IsDealt(op.Group) && slices.ContainsFunc(job.Members(op.Group), func(h record.Host) bool {
 			return w.joining[member{job.Name, h}] && w.latest[member{job.Name, h}].Step < step.Step
 		})
 	})

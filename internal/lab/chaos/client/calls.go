@@ -11,8 +11,6 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
-const maxGroups = 16
-
 var (
 	kinds = []string{
 		record.AllReduce, record.AllReduce, record.AllReduce, record.AllReduce,
@@ -32,7 +30,7 @@ func drawFor(seed uint64, name string, n uint64) *rand.Rand {
 // retry makes the same calls, so that a chunk of the last attempt would fit.
 func callsOf(seed uint64, job *record.Job, iteration uint64) (calls []record.Call) {
 	random := drawFor(seed, job.Name, iteration)
-	groups := 1 + random.IntN(1+random.IntN(maxGroups))
+	groups := 1 + random.IntN(1+random.IntN(record.MaxGroups))
 	for group := range groups {
 		for index := range 1 + random.IntN(2) {
 			call := record.Call{Group: group, Index: index, Kind: kinds[random.IntN(len(kinds))]}

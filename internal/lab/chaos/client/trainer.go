@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -26,6 +27,7 @@ type trainer struct {
 	spec   record.Job
 	job    *braid.Job
 	groups map[int]*braid.Group // nil where another host is the member
+	dealt  []int                // those of the dealt groups that are this host's now
 
 	inputs   []byte
 	results  [2][]byte // switched at each commit, so that peers can fetch the last
@@ -51,6 +53,9 @@ func (c *client) train(ctx context.Context, spec record.Job) {
 func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job, groups map[int]*braid.Group, err error) {
 	config := braid.JobConfig{Name: spec.Name, Hosts: map[string][]int{}, Reproducible: spec.Reproducible, Patience: spec.Patience,
 		MinSites: spec.MinSites, Grace: spec.Grace}
+	if spec.Dealt {
+		config.FirstDealt, config.Dealt = 1, record.MaxGroups-1
+	}
 	for _, host := range spec.Hosts {
 		config.Hosts[host.Site] = append(config.Hosts[host.Site], host.N)
 	}
@@ -68,8 +73,8 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 	}
 	c.joined(c.setup, job)
 	groups = map[int]*braid.Group{}
-	for n := range maxGroups {
-		if spec.Members(n)[job.Rank()] == c.self {
+	for n := range record.MaxGroups {
+		if spec.IsDealt(n) || spec.Members(n)[job.Rank()] == c.self {
 			groups[n], err = job.Group(n)
 			if err != nil {
 				return nil, nil, err
@@ -88,7 +93,10 @@ func (t *trainer) join(ctx context.Context) (err error) {
 	last, any := t.job.LastCommit()
 	t.add(record.Event{Kind: record.Joined, Job: t.spec.Name, Commits: commits, Step: last})
 	if any {
-		t.add(record.Event{Kind: record.Fetched, Job: t.spec.Name, Step: last, Ops: t.fetch(ctx, commits-1)})
+		fetched := record.Event{Kind: record.Fetched, Job: t.spec.Name, Step: last}
+		t.dealt, err = t.job.LastDealt(ctx)
+		fetched.Dealt, fetched.Error, fetched.Ops = t.dealt, text(err), t.fetch(ctx, commits-1)
+		t.add(fetched)
 	}
 	return nil
 }
@@ -110,7 +118,7 @@ func (t *trainer) fetch(ctx context.Context, iteration uint64) (ops []record.Op)
 
 func (t *trainer) opsOf(iteration uint64) (ops []record.Op) {
 	for _, call := range callsOf(t.setup.Seed, &t.spec, iteration) {
-		if t.groups[call.Group] != nil {
+		if t.groups[call.Group] != nil && (!t.spec.IsDealt(call.Group) || slices.Contains(t.dealt, call.Group)) {
 			ops = append(ops, record.Op{Call: call})
 		}
 	}
@@ -143,7 +151,7 @@ func (t *trainer) prepare(number uint64, random *rand.Rand) *attempt {
 		ops[0].Count++
 	}
 	a := &attempt{entered: record.Event{
-		Kind: record.Entered, Job: t.spec.Name, Step: number, Commits: commits, Ops: ops, Abort: random.IntN(abortOneIn) == 0,
+		Kind: record.Entered, Job: t.spec.Name, Step: number, Commits: commits, Dealt: t.dealt, Ops: ops, Abort: random.IntN(abortOneIn) == 0,
 	}}
 	inputs, results := t.inputs, t.results[commits%2]
 	for i := range ops {
@@ -169,6 +177,7 @@ func (t *trainer) step(ctx context.Context) error {
 		return fmt.Errorf("begin: %w", err)
 	}
 	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
+	t.dealt = step.Dealt()
 	a := t.prepare(step.Number(), random)
 	t.add(a.entered)
 	limited, began := ctx, time.Now()

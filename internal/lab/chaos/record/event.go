@@ -30,7 +30,7 @@ const (
 	Counted  Kind = "counted"  // Counters
 	Failed   Kind = "failed"   // a call that had no right to fail; Error
 	Joined   Kind = "joined"   // Job, Commits, and in Step the last that committed
-	Fetched  Kind = "fetched"  // Job, Step, Ops with Output or Error
+	Fetched  Kind = "fetched"  // Job, Step, Ops with Output or Error; or only Error, if it could not learn its groups
 	Entered  Kind = "entered"  // Job, Step, Commits, Ops with Input, and perhaps Abort
 	Summed   Kind = "summed"   // the host's operations are done, so its vote is near
 	Finished Kind = "finished" // Job, Step, Outcome, and Ops as they now are
@@ -76,6 +76,8 @@ type Event struct {
 	// Of the elastic job: the sites that a step committed among, and the hash of the state that it was entered with.
 	Members []string `json:"members,omitempty"`
 	History uint64   `json:"history,omitempty"`
+	// Dealt is the dealt groups that the host has in a step that it has Entered, or had in the one that it has Fetched.
+	Dealt []int `json:"dealt,omitempty"`
 	// Replayed says that the step had committed before the host entered it.
 	Replayed bool `json:"replayed,omitempty"`
 	// Abort says that the client will abort this step or stream on purpose.

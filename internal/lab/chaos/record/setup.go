@@ -22,6 +22,9 @@ type Site struct {
 	Hosts  int    `json:"hosts"`
 }
 
+// MaxGroups is the most that a job has.
+const MaxGroups = 16
+
 // Job is a job that steps without pause for the whole run.
 type Job struct {
 	Name         string        `json:"name"`
@@ -30,6 +33,7 @@ type Job struct {
 	Reproducible bool          `json:"reproducible,omitempty"`
 	MinSites     int           `json:"min_sites,omitempty"`
 	Grace        time.Duration `json:"grace,omitempty"` // its hosts are then late now and again, and it broadcasts
+	Dealt        bool          `json:"dealt,omitempty"` // its groups but the first move at random between steps
 	Codec        string        `json:"codec,omitempty"`
 	Patience     time.Duration `json:"patience"`
 	// Deadline is the caller's, for one step; 0 means none. It doubles with
@@ -82,7 +86,10 @@ func (j *Job) Sites() (sites []string) {
 	return slices.Compact(sites)
 }
 
-// Members lists a group's hosts in order of rank.
+// IsDealt reports whether a group moves, so that only a step's record says who its members are.
+func (j *Job) IsDealt(group int) bool { return j.Dealt && group > 0 }
+
+// Members lists a group's hosts in order of rank, unless it is dealt.
 func (j *Job) Members(group int) (members []Host) {
 	for _, site := range j.Sites() {
 		local := slices.DeleteFunc(slices.Clone(j.Hosts), func(h Host) bool { return h.Site != site })

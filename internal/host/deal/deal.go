@@ -150,6 +150,7 @@ const mostWork = 1<<42 - 1
 // ReadReport decodes all that is left as one. It is sound unless r has an error.
 func ReadReport(r *wire.Reader) Report {
 	report := Report{Pinned: float64(r.Number(math.MaxInt64)), Rate: float64(r.Number(math.MaxInt64)), Limited: r.Bool()}
+	r.Require(report.Rate > 0 || !report.Limited)
 	for r.Len() > 0 && r.Err() == nil {
 		report.Dealt = append(report.Dealt, float64(r.Number(mostWork)))
 	}

@@ -2,35 +2,42 @@ package deal
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
-// A dealer counts time in units of what the links need for its site's work. A host that passes its work as often as the mean host does,
-// and takes no longer than that, holds nobody up. Only a host that has met its limit gives groups up.
+// A dealer counts time in units of what the links need for its site's work. A host that can pass its own work in that time holds nobody up,
+// since leaders give its adding and forwarding to others. Only one that cannot gives groups up.
+//
+// A move is a bet that the host will be slow in the next step too. If another is instead, that one has more to do, and more peers.
 
 const (
 	// shortStep is in seconds. A step that takes less, on the links and at each host, says nothing of capacities and gains nothing by a move.
 	shortStep = 0.1
-	// A host gives up groups until it would take aim, but only if it takes over gain times as long as it then would.
+	// A host gives up groups once it has been late in two steps running, or veryLate in one.
+	late, veryLate = 1.1, 1.7
+	// It keeps what it can pass in aim, as often as the mean host passes its own. Nothing moves either way for less than a factor of gain.
 	aim, gain = 0.8, 1.25
 	// One that has met no limit is taken to have spare times the rate that an even share needs.
 	spare = 1.5
-	// A limit that a step has not met again is raised by recovery, so that a host gets its groups back by degrees, and never many too many.
-	recovery = 1.15
+	// A limit that a step has not met again is raised by recovery, so that a host gets its groups back by degrees.
+	// That is halved each time that the host has then met it after all, up to mostRelapses.
+	recovery, mostRelapses = 0.25, 4
 )
 
 // Dealer deals one site's groups.
 type Dealer struct {
 	site  Site
 	hosts []standing // by place
-	// wary says that the last limit to be met was gone by the next step. A move would have been for nothing, so a host must now meet one twice running.
-	wary bool
+	wary  bool       // the last host to become late was well again in the next step, so one step is not enough however late
 }
 
 // standing is what a dealer believes of a host.
 type standing struct {
-	limit float64 // bytes a second; 0 for none
-	met   int     // the steps running in which it has met one
+	limit    float64 // bytes a second, since it has held the job up; otherwise 0
+	limited  bool    // it met one in the last step
+	lateFor  int     // the steps running in which it has been late
+	relapses int
 }
 
 // NewDealer returns one that knows nothing of the hosts.
@@ -53,11 +60,11 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	if !ok || len(d.hosts) == 1 || pace <= 0 {
 		return current
 	}
-	var work, longest float64
+	var work, longest, fastest float64
 	for place, r := range reports {
 		work += t.loads[place]
 		if r.Limited {
-			longest = max(longest, t.loads[place]/r.Rate)
+			longest, fastest = max(longest, t.loads[place]/r.Rate), max(fastest, r.Rate)
 		}
 	}
 	if max(work/pace, longest) < shortStep || slices.Max(t.works) == 0 {
@@ -65,7 +72,9 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	}
 	sites := float64(d.site.Sites)
 	passes := max(2*(sites-1)/sites, 1)
-	for _, rate := range d.rates(reports, spare*passes*pace/float64(len(d.hosts))) {
+	ample := max(spare*passes*pace/float64(len(d.hosts)), fastest) // the others may only have had less to do
+	for place, r := range reports {
+		rate := d.learn(&d.hosts[place], r, t.loads[place]/r.Rate*pace/work, ample)
 		t.rates = append(t.rates, rate/passes*work/pace)
 	}
 	before := slices.Clone(t.places)
@@ -96,39 +105,35 @@ func (d *Dealer) lay(current Deal, reports []Report) (t *table, ok bool) {
 	return t, true
 }
 
-// rates learns from a step's reports, and returns what each host is taken to carry. One that has met no limit carries at least ample.
-func (d *Dealer) rates(reports []Report, ample float64) []float64 {
-	for place, r := range reports {
-		if h := &d.hosts[place]; h.met == 1 {
-			d.wary = !r.Limited && (h.limit == 0 || r.Rate > gain*h.limit)
+// learn takes in a host's report, by which its own work took so long, and returns what it is taken to carry.
+// One that has met no limit carries at least ample.
+func (d *Dealer) learn(h *standing, r Report, took, ample float64) (rate float64) {
+	if h.lateFor == 1 {
+		d.wary = !r.Limited && (h.limit == 0 || r.Rate > gain*h.limit)
+	}
+	h.lateFor++
+	if !r.Limited || took <= late {
+		h.lateFor = 0
+	}
+	switch {
+	case r.Limited && h.limit > 0:
+		if !h.limited {
+			h.relapses = min(h.relapses+1, mostRelapses)
+		}
+		h.limit = r.Rate
+	case h.lateFor > 1, h.lateFor == 1 && took > veryLate && !d.wary:
+		h.limit = r.Rate
+	case h.limit > 0:
+		h.limit = max(h.limit*(1+math.Ldexp(recovery, -h.relapses)), r.Rate)
+		if h.limit >= ample {
+			*h = standing{}
 		}
 	}
-	for place, r := range reports {
-		switch h := &d.hosts[place]; {
-		case r.Limited && r.Rate > 0:
-			h.met++
-			if h.met > 1 || h.limit > 0 || !d.wary {
-				h.limit = r.Rate
-			}
-			ample = max(ample, r.Rate) // the others have only had less to do
-		case h.limit > 0:
-			h.met, h.limit = 0, max(h.limit*recovery, r.Rate)
-		default:
-			h.met = 0
-		}
+	h.limited = r.Limited
+	if r.Limited {
+		return r.Rate
 	}
-	rates := make([]float64, len(reports))
-	for place, r := range reports {
-		h := &d.hosts[place]
-		if h.met == 0 && h.limit >= ample {
-			h.limit = 0
-		}
-		rates[place] = cmp.Or(h.limit, max(ample, r.Rate))
-		if r.Limited && r.Rate > 0 { // even one that is not yet believed is given no more
-			rates[place] = r.Rate
-		}
-	}
-	return rates
+	return cmp.Or(h.limit, max(ample, r.Rate))
 }
 
 // takes returns how long a host would need with some more work.
@@ -150,26 +155,30 @@ func (t *table) move(group, to int) {
 
 // bringHome gives hosts their own groups back, as far as they have time for them.
 func (t *table) bringHome(hosts []standing) {
+	had := slices.Clone(t.loads)
 	for group, home := range t.homes {
-		if at := t.places[group]; at != home {
-			free := hosts[home].limit == 0 && hosts[home].met == 0
-			if free || t.takes(home, t.works[group]) <= max(aim, t.takes(at, 0)/gain) {
-				t.move(group, home)
-			}
+		at := t.places[group]
+		if at == home {
+			continue
+		}
+		allowed := max(aim, t.takes(at, 0)/gain)
+		idle := gain*had[home]/t.rates[home] <= allowed
+		if hosts[home].limit == 0 || (idle && t.takes(home, t.works[group]) <= allowed) {
+			t.move(group, home)
 		}
 	}
 }
 
 // relieve takes groups from the hosts that would be late, the latest first.
 func (t *table) relieve(hosts []standing) {
-	var late []int
+	var slow []int
 	for place, h := range hosts {
-		if h.limit > 0 && t.takes(place, 0) > gain*aim {
-			late = append(late, place)
+		if h.limit > 0 && t.takes(place, 0) > gain*gain*aim {
+			slow = append(slow, place)
 		}
 	}
-	slices.SortStableFunc(late, func(a, b int) int { return cmp.Compare(t.takes(b, 0), t.takes(a, 0)) })
-	for _, place := range late {
+	slices.SortStableFunc(slow, func(a, b int) int { return cmp.Compare(t.takes(b, 0), t.takes(a, 0)) })
+	for _, place := range slow {
 		trial := *t
 		trial.places, trial.loads = slices.Clone(t.places), slices.Clone(t.loads)
 		if gain*trial.shed(place) < t.takes(place, 0) {

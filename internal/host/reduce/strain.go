@@ -32,7 +32,7 @@ func (s *strain) note(m *meter) {
 // rate returns the host's limit if it has met one, and otherwise the most that it has carried.
 func (s *strain) rate() (rate float64, limited bool) {
 	if s.behind > 0 && s.behind.Seconds() >= strainedPart*s.span.Seconds() {
-		return s.carried / s.behind.Seconds(), true
+		return max(s.carried/s.behind.Seconds(), 1), true
 	}
 	return s.peak, false
 }

@@ -14,27 +14,31 @@ import (
 const (
 	// shortStep is in seconds. A step that takes less, on the links and at each host, says nothing of capacities and gains nothing by a move.
 	shortStep = 0.1
-	// A host gives up groups once it has been late in two steps running, or veryLate in one.
-	late, veryLate = 1.1, 1.7
+	// A host gives up groups once it has been late in two steps running, or veryLate in one while no other's have moved.
+	// Where most spells have lately been over by the next step, it takes fickleSteps.
+	late, veryLate, fickleSteps = 1.1, 1.7, 4
+	// Those are shares of the spells. One that was over so soon puts the share above seldomFickle, and three above mostlyFickle.
+	seldomFickle, mostlyFickle = 0.2, 0.5
 	// It keeps what it can pass in aim, as often as the mean host passes its own. Nothing moves either way for less than a factor of gain.
 	aim, gain = 0.8, 1.25
 	// One that has met no limit is taken to have spare times the rate that an even share needs.
 	spare = 1.5
 	// A limit that a step has not met again is raised by recovery, so that a host gets its groups back by degrees.
-	// That is halved each time that the host has then met it after all, up to mostRelapses.
+	// That is halved each time that the host has then met it after all, up to mostRelapses, and doubled once it has carried more than it could.
 	recovery, mostRelapses = 0.25, 4
 )
 
 // Dealer deals one site's groups.
 type Dealer struct {
-	site  Site
-	hosts []standing // by place
-	wary  bool       // the last host to become late was well again in the next step, so one step is not enough however late
+	site   Site
+	hosts  []standing // by place
+	fickle float64    // how often a host that was late has not been in the next step, mostly of the last few
 }
 
 // standing is what a dealer believes of a host.
 type standing struct {
 	limit    float64 // bytes a second, since it has held the job up; otherwise 0
+	met      float64 // the last that it has met
 	limited  bool    // it met one in the last step
 	lateFor  int     // the steps running in which it has been late
 	relapses int
@@ -64,17 +68,26 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	for place, r := range reports {
 		work += t.loads[place]
 		if r.Limited {
-			longest, fastest = max(longest, t.loads[place]/r.Rate), max(fastest, r.Rate)
+			longest = max(longest, t.loads[place]/r.Rate)
 		}
+		fastest = max(fastest, r.Rate)
 	}
 	if max(work/pace, longest) < shortStep || slices.Max(t.works) == 0 {
 		return current
 	}
 	sites := float64(d.site.Sites)
 	passes := max(2*(sites-1)/sites, 1)
-	ample := max(spare*passes*pace/float64(len(d.hosts)), fastest) // the others may only have had less to do
+	// Hosts that have met no limit count alike. Any may only have had less to do, and by their own rates those that had more would get more.
+	ample := max(spare*passes*pace/float64(len(d.hosts)), fastest)
+	relieved := make([]bool, len(d.hosts))
+	for group, home := range t.homes {
+		relieved[home] = relieved[home] || t.places[group] != home
+	}
 	for place, r := range reports {
-		rate := d.learn(&d.hosts[place], r, t.loads[place]/r.Rate*pace/work, ample)
+		if !r.Limited && !relieved[place] { // it has passed all its own groups
+			d.hosts[place].limit, d.hosts[place].relapses = 0, 0
+		}
+		rate := d.learn(&d.hosts[place], r, t.loads[place]/r.Rate*pace/work, ample, t.moves == 0)
 		t.rates = append(t.rates, rate/passes*work/pace)
 	}
 	before := slices.Clone(t.places)
@@ -106,14 +119,21 @@ func (d *Dealer) lay(current Deal, reports []Report) (t *table, ok bool) {
 }
 
 // learn takes in a host's report, by which its own work took so long, and returns what it is taken to carry.
-// One that has met no limit carries at least ample.
-func (d *Dealer) learn(h *standing, r Report, took, ample float64) (rate float64) {
-	if h.lateFor == 1 {
-		d.wary = !r.Limited && (h.limit == 0 || r.Rate > gain*h.limit)
-	}
+// One that has met no limit carries ample.
+func (d *Dealer) learn(h *standing, r Report, took, ample float64, unmoved bool) (rate float64) {
+	onTrial := h.lateFor > 0 && h.limit == 0
 	h.lateFor++
 	if !r.Limited || took <= late {
 		h.lateFor = 0
+	}
+	if onTrial {
+		d.fickle += (float64(1-min(h.lateFor, 1)) - d.fickle) / 4
+	}
+	needed := 2
+	if d.fickle > mostlyFickle {
+		needed = fickleSteps
+	} else if took > veryLate && unmoved && d.fickle < seldomFickle {
+		needed = 1
 	}
 	switch {
 	case r.Limited && h.limit > 0:
@@ -121,19 +141,20 @@ func (d *Dealer) learn(h *standing, r Report, took, ample float64) (rate float64
 			h.relapses = min(h.relapses+1, mostRelapses)
 		}
 		h.limit = r.Rate
-	case h.lateFor > 1, h.lateFor == 1 && took > veryLate && !d.wary:
+	case h.lateFor >= needed:
 		h.limit = r.Rate
 	case h.limit > 0:
-		h.limit = max(h.limit*(1+math.Ldexp(recovery, -h.relapses)), r.Rate)
-		if h.limit >= ample {
-			*h = standing{}
+		if r.Rate > gain*h.met {
+			h.relapses = -1
 		}
+		h.limit = max(h.limit*(1+math.Ldexp(recovery, -h.relapses)), r.Rate)
 	}
 	h.limited = r.Limited
 	if r.Limited {
+		h.met = r.Rate
 		return r.Rate
 	}
-	return cmp.Or(h.limit, max(ample, r.Rate))
+	return cmp.Or(h.limit, ample)
 }
 
 // takes returns how long a host would need with some more work.

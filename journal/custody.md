@@ -13,7 +13,7 @@ Five bugs lay in the gaps, and two more in a revival's ending one run before it 
 | Change | Bugs | Cost |
 | --- | --- | --- |
 | One table, from which a fetch also takes its sources | [short outage](bugs/short-outage-loses-a-caught-up-site.md), [heir loses a host](bugs/heir-loses-a-host.md) | About ten bytes in a notice |
-| A report with no seat lasts 30 s | [wait for a dead host](bugs/caught-up-site-waits-for-a-dead-host.md) | A longer pause of the only holder loses the job |
+| A report with no seat lasts 30 s | [wait for a dead host](bugs/caught-up-site-waits-for-a-dead-host.md) | A longer pause of the only holder lost the job, [until only time in reach counted](bugs/paused-holder-is-given-up.md) |
 | A host keeps what it has just fetched | [host is not counted](bugs/caught-up-host-is-not-counted.md) | One more copy of its part, until the next commit or its seat |
 | A site with no seat asks relays whether the members have ended | [close in an outage](bugs/close-in-an-outage-strands-a-site.md) | A question every 2 s while it hears no member |
 | The heir stores, then ends | [two heirs](bugs/two-heirs-revive-one-job.md), and half of [left-out site](bugs/left-out-site-gives-up-its-state.md) | One more wide-area round trip in a revival |

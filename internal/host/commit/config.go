@@ -46,6 +46,12 @@ type Cluster interface {
 	Attached() bool
 	// Reaches reports whether there is a path to a site.
 	Reaches(mesh.Site) bool
+	// Vacant reports whether a host has no process, and its relays have seen one end.
+	Vacant(time.Time, mesh.Host) bool
+	// Away reports whether a host is out of touch, and not Vacant: it may be paused, cut off or dead.
+	Away(time.Time, mesh.Host) bool
+	// Heard returns when anything last came from a host.
+	Heard(mesh.Host) time.Time
 	// SiteName returns a site's, for errors.
 	SiteName(mesh.Site) string
 }

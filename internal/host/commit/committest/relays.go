@@ -73,6 +73,9 @@ func (*Relays) Attached() bool                 { return true }
 func (*Relays) Reaches(mesh.Site) bool         { return true }
 func (*Relays) SiteName(site mesh.Site) string { return fmt.Sprint("site", site) }
 
+func (*Relays) Vacant(time.Time, mesh.Host) bool           { return false }
+func (*Relays) Away(time.Time, mesh.Host) bool             { return false }
+func (*Relays) Heard(mesh.Host) time.Time                  { return time.Time{} }
 func (*Relays) PollGap(time.Time, mesh.Site) time.Duration { return 0 }
 
 // A note would hold up the commit too, so these let notes through.

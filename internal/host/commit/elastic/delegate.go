@@ -43,6 +43,7 @@ type delegate struct {
 
 	wounds   wounds                   // what it tells its hosts
 	strays   map[mesh.Host]hostReport // see noteStray
+	awayAt   map[mesh.Host]time.Time  // see outlasted
 	answered presence                 // by relays
 	revival  revival
 

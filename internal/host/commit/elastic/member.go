@@ -138,7 +138,8 @@ func New(cfg Config, now time.Time) *Member {
 	e := &Member{cfg: cfg, deadline: now}
 	e.Calls, e.post = commit.Calls{Act: e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
+		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, awayAt: map[mesh.Host]time.Time{},
+			watch: naming.NewWatch(cfg.Naming(commit.AsWatcher))}
 		e.delegate.founding = naming.NewFounding(cfg.Naming(commit.AsFounder), cfg.Firsts, e.delegate.roll.vacant)
 		e.delegate.muster()
 	}

@@ -7,14 +7,17 @@ import (
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/custody"
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Every notice says whether its host can serve the state after the commits in its record. A delegate tells the other sites that of
 // all its hosts, and a host whose delegate is away tells them itself. This file puts those reports in a table for package custody.
 //
-// A report lasts for keepTime. Only a seat makes it last for longer, while its delegate is not known to have gone.
+// A report lasts while its host may only be paused or cut off, and then for keepTime. That of a seat lasts until its delegate has gone.
 // It is good for later commits only if its host took part in them.
+
+const onlyHolder = "may have the only copy of a part of the state; if it is gone, start it or a spare, or take it out of the cluster file"
 
 // InReserve reports whether this host has no seat, and keeps the state after every commit or may yet be given it by its caller.
 func (e *Member) InReserve() bool { return e.standing.seat == 0 && e.reserve == e.Commits()+1 }
@@ -85,8 +88,23 @@ func reportIn(n *notice, job uint64, at time.Time) hostReport {
 	return hostReport{at, n.record.steps.Commits, n.record.round, n.serves && n.record.job == job, n.standing.seat != 0, n.hasVoted || n.stepState.Voted}
 }
 
-// outlasted reports whether a report of some time has expired. Time in which no relay answered does not count: this host may have been the silent one.
-func (d *delegate) outlasted(at time.Time) bool { return d.answered.lasted(at) >= keepTime }
+// isOld reports whether keepTime has passed. Time in which no relay answered does not count: this host may have been the silent one.
+func (d *delegate) isOld(at time.Time) bool { return d.answered.lasted(at) >= keepTime }
+
+// outlasted reports whether a host's report of some time has expired. Silence proves nothing while the host is out of its
+// relays' reach or its site out of ours, unless it has been seen to end or has left the cluster file. One that is in reach
+// and says nothing has restarted, or closed the job.
+func (d *delegate) outlasted(h mesh.Host, at time.Time) bool {
+	e, now := d.host, d.host.post.now
+	switch cluster := e.cfg.Cluster; {
+	case now.Sub(at) < e.cfg.QuietTime():
+	case cluster.Vacant(now, h), naming.HostRemoved(cluster, e.views.Present, h):
+		delete(d.awayAt, h)
+	case cluster.Away(now, h) && now.Sub(cluster.Heard(h)) >= steadyTime:
+		d.awayAt[h] = now
+	}
+	return d.isOld(commit.Later(at, d.awayAt[h]))
+}
 
 // wordOf dates a report. holder says that the host's site took part in the last commit, and headless that its seat's delegate has gone.
 func (d *delegate) wordOf(r hostReport, holder, headless bool) custody.Word {
@@ -114,7 +132,7 @@ func (d *delegate) sumUpReports() siteReport {
 	for i, c := range d.hosts() {
 		row.hosts = append(row.hosts, c.host)
 		switch {
-		case !member && d.outlasted(c.heard):
+		case !member && d.outlasted(c.host, c.heard):
 		case c.last != nil:
 			row.words[i+1] = d.wordOf(reportIn(c.last, e.record.job, c.heard), holder, headless)
 		case !member && holder: // a delegate that has restarted may yet hear from a host that has not
@@ -134,11 +152,11 @@ func (d *delegate) noteStray(from mesh.Host, n *notice) {
 	}
 }
 
-// strayWord returns what such a host has lately said. It reports false if that is nothing.
+// strayWord returns what such a host last said. It reports false if that is nothing, or out of date.
 func (d *delegate) strayWord(h mesh.Host) (custody.Word, bool) {
 	e := d.host
 	r, ok := d.strays[h]
-	if !ok || d.outlasted(r.at) {
+	if !ok || (r.commits < e.Commits() && d.isOld(r.at)) || d.outlasted(h, r.at) {
 		return custody.Lacks, false
 	}
 	return d.wordOf(r, e.record.holdersAt(h.Site) != nil, true), true
@@ -167,7 +185,7 @@ func (d *delegate) rowOf(a *assembly, site mesh.Site) custody.Site {
 		w, spoke := d.strayWord(h)
 		switch {
 		case spoke:
-		case !seated && (c.heard.IsZero() || d.outlasted(c.heard)):
+		case !seated && d.outlasted(h, c.heard):
 		case reported && n.record.steps.Commits == e.Commits():
 			w = n.report.words[place]
 			if !p.hears(c) {
@@ -224,10 +242,10 @@ func (d *delegate) seekState(a *assembly) {
 		e.sources = append(e.sources, hosts)
 	}
 	if len(v.Awaited) > 0 {
-		d.absentee = d.absentee.Or(commit.HostFault(v.Awaited[0], commit.Silent, "cannot be heard, and may have the only copy of its part of the state"))
+		d.absentee = d.absentee.Or(commit.HostFault(v.Awaited[0], commit.Silent, onlyHolder))
 	}
 	// A caller that has replayed steps is asked for its state only when its team ends.
-	abandoned := func(c *contact) bool { return d.outlasted(c.heard) }
+	abandoned := func(c *contact) bool { return d.isOld(c.heard) }
 	if e.standing.seat == 0 && d.replayed == (progress{d.presentSeatID(), e.Commits() + 1}) && slices.ContainsFunc(d.hosts(), abandoned) {
 		d.teams++
 	}

@@ -117,10 +117,20 @@ func TestAJobOutlivesDrawnOutagesOfASiteThatHasCaughtUp(t *testing.T) {
 
 func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
 	t.Parallel()
-	for name, begin := range outages {
+	for name, fault := range map[string]func(*lull) (left []*pupil){
+		"b ends":    func(l *lull) []*pupil { l.announceEnds(l.b0.Actor, l.b1.Actor); return nil },
+		"b1 ends":   func(l *lull) []*pupil { l.announceEnds(l.b1.Actor); return []*pupil{l.b0} },
+		"b0 paused": nil,
+	} {
 		t.Run(name, func(t *testing.T) {
 			performLull(t, 1, func(l *lull) {
-				mend := begin(l)
+				var left []*pupil
+				var mend func()
+				if fault == nil {
+					mend = outages[name](l)
+				} else {
+					left = fault(l)
+				}
 				time.Sleep(2 * time.Second)
 				l.restart(&l.a1)
 				l.end()
@@ -134,9 +144,9 @@ func TestALastMemberDoesNotWaitForEverForASiteThatHasCaughtUp(t *testing.T) {
 				if !errors.Is(l.a0.err(), braid.ErrJobLost) || !errors.Is(l.a1.err(), braid.ErrJobLost) {
 					l.Fatal("a has not been told:", l.a0, l.a1)
 				}
-				mend()
-				l.ends(l.b0, braid.ErrJobLost)
-				l.ends(l.b1, braid.ErrJobLost)
+				for _, p := range left {
+					l.ends(p, braid.ErrJobLost)
+				}
 			})
 		})
 	}
@@ -249,7 +259,7 @@ func TestAJobOutlivesTwoRestartsIfAHostThatHasAskedForItsSeatHoldsThePart(t *tes
 func TestALossIsToldIfASiteThatHasCaughtUpLosesAHostForGood(t *testing.T) {
 	t.Parallel()
 	performLull(t, 1, func(l *lull) {
-		l.b1.Kill()
+		l.announceEnds(l.b1.Actor)
 		l.restart(&l.a1)
 		l.end()
 		l.ends(l.a0, braid.ErrJobLost)

@@ -627,7 +627,7 @@ func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
 	t.Parallel()
 	OnStage(t, 2, 3, func(s *Stage) {
 		cfg, b := restartWhileTheOtherIsAway(s)
-		s.actors[0].Kill() // a's second host, which has the only other copy of that part
+		s.announceEnds(s.actors[0]) // a's second host, which has the only other copy of that part
 		b[1].Kill()
 		s.train(1, 1, cfg)
 		s.ends(b[0], braid.ErrJobLost)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,9 @@ func (r *recital) Valid() bool {
 // Chronicle is a history, and what it lacks.
 type Chronicle struct {
 	history
+	// Patience, if set, takes the place of reasonsTime. It is for steps that no deadline can leave in doubt.
+	Patience time.Duration
+
 	wanted, givenUp []stretch // ascending
 	asked, answered time.Time // the second is zero until it has asked
 }
@@ -77,7 +81,7 @@ func (c *Chronicle) Ask(now time.Time, cfg *Config, of uint64, hosts func() []me
 		return
 	case c.answered.IsZero():
 		c.answered = now
-	case now.Sub(c.answered) >= reasonsTime:
+	case now.Sub(c.answered) >= cmp.Or(c.Patience, reasonsTime):
 		c.givenUp, c.wanted, c.answered = append(c.givenUp, c.wanted...), nil, time.Time{}
 		return
 	case now.Sub(c.asked) < reasonsRepeat:

@@ -295,3 +295,27 @@ func TestALateSiteIsToldWhyEachStepThatItMissedAborted(t *testing.T) {
 		})
 	}
 }
+
+func TestALateSiteIsToldWhyAStepAbortedThoughItsQuestionIsHeldUp(t *testing.T) {
+	t.Parallel()
+	Perform(t, 3, 1, func(s *Stage) {
+		_, jobs, groups := s.gracedFirsts()
+		ctx := s.Within(time.Minute)
+		s.Split(2)
+		Together(2, func(i int) {
+			step, _ := jobs[i].Begin(ctx)
+			_ = step.Barrier(ctx, groups[i]).Wait(ctx)
+			step.Abort("a bad batch")
+			_ = step.Commit(ctx)
+			s.takeSteps(ctx, groups[i], 1)
+		})
+		s.Split()
+		time.Sleep(5 * time.Second)
+		s.Split(2)
+		time.AfterFunc(4*time.Second, func() { s.Split() })
+		if abort, ok := errors.AsType[*braid.AbortedError](groups[2].AllReduce(ctx, nil, nil, braid.I64, braid.Sum)); !ok || !strings.HasSuffix(abort.Reason, "a bad batch") {
+			s.Errorf("it is told %v", abort)
+		}
+		s.takeSteps(ctx, groups[2], 1)
+	})
+}

@@ -135,7 +135,7 @@ func New(cfg Config, now time.Time) *Member {
 		}
 	}
 	cfg.Elastic = true
-	e := &Member{cfg: cfg, deadline: now}
+	e := &Member{cfg: cfg, deadline: now, missed: commit.Chronicle{Patience: missedPatience}}
 	e.Calls, e.post = commit.Calls{Act: e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
 		e.delegate = &delegate{host: e, roll: rollCall{host: e}, strays: map[mesh.Host]hostReport{}, awayAt: map[mesh.Host]time.Time{},

@@ -6,6 +6,10 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
+// missedPatience is how long a late site asks why a step aborted. It is often late for a slow link, on which the question
+// queues too. It is well short of keepTime, so a site that nobody can tell is still owed its results.
+const missedPatience = keepTime / 3
+
 // AwaitsReason reports whether Outcome may yet give a better reason for a step's abort.
 func (e *Member) AwaitsReason(step uint64) bool { return e.Err() == nil && e.history.Awaits(step) }
 

@@ -13,7 +13,9 @@ func init() {
 		for site, count := range hosts {
 			cluster.Sites = append(cluster.Sites, config.Site{Name: names[site], Hosts: count})
 		}
-		return &Endpoint{names: names, cluster: cluster, core: p.Core, driver: p.Driver, closed: p.Closed, stop: p.Stop, jobs: make(map[*Job]bool)}
+		self, node := p.Core.Self(), new(config.Node)
+		node.Site, node.ID = names[self.Site], int(self.ID)
+		return &Endpoint{node: node, names: names, cluster: cluster, core: p.Core, driver: p.Driver, closed: p.Closed, stop: p.Stop, jobs: make(map[*Job]bool)}
 	}
 	inside.PartsOf = func(job any) inside.Parts {
 		e := job.(*Job).endpoint

@@ -19,7 +19,7 @@ import (
 
 const (
 	bidTime     = 2 * time.Second  // for an answer: a stream's opening and one round trip, on the slowest links. A refusal is doubted so long
-	haggleTime  = 10 * time.Second // and so long among unequal sites, whose hosts hear of a deal one by one
+	haggleTime  = 10 * time.Second // and so long if the sites may be unequal, whose hosts hear of a deal one by one
 	soonestPoll = 100 * time.Millisecond
 	latestPoll  = time.Second
 )
@@ -31,6 +31,7 @@ type bid struct {
 	Chosen  deal `json:"chosen"`
 	Running bool `json:"running"` // the host has joined with that
 	Unequal bool `json:"unequal"` // it has heard of another than its own
+	Unsure  bool `json:"unsure"`  // or may yet: some host has not answered its last question
 }
 
 // heeding returns a first host's bid, given the other sites'.
@@ -88,16 +89,17 @@ func (j *job) newPoll(hosts map[string][]int) *poll {
 
 // ask puts the question once to each, and calls changed whenever an answer changes this host's choice.
 func (p *poll) ask(ctx context.Context, changed func()) {
-	ctx, cancel := context.WithTimeout(ctx, bidTime)
+	asking, cancel := context.WithTimeout(ctx, bidTime)
 	defer cancel()
-	j := p.job
+	j, unsure := p.job, false
 	each(p.asked, func(host braid.Addr) {
-		theirs := j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Bid: true}).Bid
+		theirs := j.agent.askOnce(asking, host, question{Job: j.spec.Name, Bid: true}).Bid
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		unsure = unsure || theirs == nil || (!p.isFirst && theirs.Unsure)
 		if theirs == nil {
 			return
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
 		p.heard[slices.Index(p.asked, host)] = *theirs
 		old := j.bid.Load()
 		own := *old
@@ -111,6 +113,11 @@ func (p *poll) ask(ctx context.Context, changed func()) {
 			changed()
 		}
 	})
+	if ctx.Err() == nil {
+		own := *j.bid.Load()
+		own.Unsure = unsure
+		j.bid.Store(&own)
+	}
 }
 
 // joinWith tries the deal that is chosen, until the choice changes. If the last try's refusal cannot be put down to
@@ -162,7 +169,7 @@ func (j *job) joinDealt(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 		}
 	}
 	offer, p := offerOf(own), j.newPoll(cfg.Hosts)
-	j.bid.Store(&bid{Teams: teams, Offer: offer, Chosen: offer})
+	j.bid.Store(&bid{Teams: teams, Offer: offer, Chosen: offer, Unsure: true})
 	var refusal error
 	for refusals := time.Duration(0); ; {
 		err := p.joinWith(ctx, endpoint, cfg, refusal)
@@ -180,7 +187,7 @@ func (j *job) joinDealt(ctx context.Context, endpoint *braid.Endpoint, cfg braid
 		switch now := j.bid.Load(); {
 		case !slices.Equal(now.Chosen, j.deal):
 			refusals, refusal = 0, nil
-		case !isRefused, refusals > haggleTime, refusals > bidTime && !now.Unequal:
+		case !isRefused, refusals > haggleTime, refusals > bidTime && !now.Unequal && !now.Unsure:
 			return err
 		default:
 			refusal = err

@@ -1,6 +1,7 @@
 """Drawn runs of scripts with side effects match one process that is told the members of each sum. See sites.py.
 
 Sites are killed, cut off, or abort a step though they are healthy. It draws a fifteenth as many runs as --loops says.
+campaign_of_faults.py runs many more.
 """
 
 # ruff: noqa: F811 (the fixture is imported)
@@ -50,6 +51,12 @@ def draw(seed):
     faults = [(kind, rng.choice(SITES)) for kind in rng.sample(["kill", "cut", "abort", rng.choice(["kill", "abort"])], 4)]
     effects = [effect for effect in ("decay", "reset", "remembered", "draw", "attribute") if rng.random() < 0.6]
     return Plan(wrap, hosts, 2 + seed % 2, rng.random() < 0.5, effects, faults)
+
+
+def draw_unequal(seed):
+    plan = draw(seed)
+    layout, wrap = (FEWER_HOSTS, ddp) if plan.wrap is ddp else (FEWER_REPLICAS, in_pairs)
+    return replace(plan, wrap=wrap, layout=dict(zip(random.Random(seed).sample(SITES, len(SITES)), layout.values())))
 
 
 class Net(torch.nn.Module):
@@ -182,13 +189,16 @@ def test_a_run_with_drawn_faults_matches_one_process(sites, seed):
 
 
 def test_so_does_one_on_unequal_sites(sites, seed):
-    plan = draw(seed)
-    layout, wrap = (FEWER_HOSTS, ddp) if plan.wrap is ddp else (FEWER_REPLICAS, in_pairs)
-    check(sites, replace(plan, wrap=wrap, layout=dict(zip(random.Random(seed).sample(SITES, len(SITES)), layout.values()))))
+    check(sites, draw_unequal(seed))
 
 
 def check(sites, plan):
     print(plan)
+    members, values = run(sites, plan)
+    assert values == pytest.approx(one_process(plan, members), abs=1e-7)
+
+
+def run(sites, plan):
     for site in SITES:
         sites.launch(train, site, hosts=plan.hosts_of(site), plan=plan)
     for number, (kind, site) in enumerate(plan.faults):
@@ -197,10 +207,9 @@ def check(sites, plan):
             sites.kill(site)
             sites.launch(train, site, hosts=plan.hosts_of(site), plan=plan)
         elif kind == "cut":
-            sites.lab.fault("isolate", f"site/{site}")
+            cut = sites.lab.fault("isolate", f"site/{site}")
         sites.note(f"made {number}", kind)
         if kind == "cut":
             time.sleep(2 * PATIENCE)
-            sites.lab.undo()
-    members, values = sites.result()
-    assert values == pytest.approx(one_process(plan, members), abs=1e-7)
+            sites.lab.undo(cut)
+    return sites.result()

@@ -39,3 +39,6 @@ With `GlobalBatches`, BatchNorm sees each rank's share, and also the passes that
 | `Cache`, in `test_elastic_unsaved.py` | It reads its site from the environment, where a closure had it. Closures are now compared, so the old model was perhaps refused. The changelog's "any value of a site's own" covers that |
 | `test_unseen_attributes.py`, and the drift of unsaved buffers | Stricter |
 | The rest | The same assertions, in a block or through new names. One penalty in `fsdp_ranks.py` avoids a crash of PyTorch's, on GPUs only |
+
+The first three have since been restored. Drawn runs leave a plain `for` and call `finish()`; `under_a_kept_zip` leaves its block by an exception, is refused the model, and reads it in `own_model()`;
+and a late host is refused for the order of its site's shards as well as for a codec.

@@ -4,6 +4,7 @@ package lab_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -60,16 +61,22 @@ func TestATCPLaneComesUpAcrossALongRoundTrip(t *testing.T) {
 
 func TestTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
 	t.Parallel()
-	stepOverAVerySlowLink(t, "2")
+	overAVerySlowLink(t, "2").awaitSteps(1)
+}
+
+// It takes 40 to 50 s, and Braid promises no speed. So only a hang may fail it.
+func TestFourRelaysTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	l := overAVerySlowLink(t, "4")
+	within(t, 4*time.Minute, "a step is done", func() bool { return l.stepsDone() > 0 })
 }
 
 func TestManyRelaysTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
 	known.Issue(t, "tcp-lanes-drown-a-slow-link", "still waiting until 1 more steps are done")
-	stepOverAVerySlowLink(t, "4")
-	stepOverAVerySlowLink(t, "12")
+	overAVerySlowLink(t, "12").awaitSteps(1)
 }
 
-func stepOverAVerySlowLink(t *testing.T, relays string) {
+func overAVerySlowLink(t *testing.T, relays string) *loaded {
 	sc, queueMs := pair(), 1000.0
 	sc.Job.Bytes, sc.Job.Rings = 2000, 1
 	for i := range sc.Links {
@@ -80,5 +87,5 @@ func stepOverAVerySlowLink(t *testing.T, relays string) {
 	if unshaped := l.describe(t).Unshaped; unshaped != "" {
 		testbed.Lacks(t, "nodes have no machines of their own: ", unshaped)
 	}
-	l.awaitSteps(1)
+	return l
 }

@@ -180,7 +180,12 @@ func (r running) describe(t *testing.T) (d cluster.Description) {
 // eventually waits for something that needs no more than a moment.
 func eventually(t *testing.T, what string, happened func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !happened(); time.Sleep(20 * time.Millisecond) {
+	within(t, time.Minute, what, happened)
+}
+
+func within(t *testing.T, limit time.Duration, what string, happened func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(limit); !happened(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("still waiting until %s", what)
 		}

@@ -34,4 +34,4 @@ pings once a second, bears 8 s more of silence, and reports the rate that the ke
 **Open.** Before any lane works, nothing says that the link is slow. Every relay then asks for revocations, calls all far relays within seconds, and repeats each handshake that hangs, in case of a black hole.
 Twelve relays offer the link over three times what it carries. Handshakes would need a limit for the whole site.
 
-**Test.** In `e2e/lab`, `TestTCPLanesCarryAStepOverAVerySlowLink`. `TestManyRelaysTCPLanesCarryAStepOverAVerySlowLink` is expected to fail.
+**Test.** In `e2e/lab`, `TestTCPLanesCarryAStepOverAVerySlowLink` and `TestFourRelaysTCPLanesCarryAStepOverAVerySlowLink`. `TestManyRelaysTCPLanesCarryAStepOverAVerySlowLink` is expected to fail.

@@ -310,11 +310,11 @@ def test_a_buffer_that_is_set_between_loops_stays(sites, length, temperatures):
     assert sites.result() == temperatures
 
 
-def under_a_kept_zip(rank, wrap, then):
+def under_a_kept_zip(rank, wrap, then, raises=True):
     learner = Learner(wrap(network())).join()
     best, iterations = copy.deepcopy(learner.model.state_dict()), learner.diloco.iterations(COUNT)
     kept = [zip(iterations, itertools.count())]
-    with learner.diloco:
+    with contextlib.suppress(ZeroDivisionError), learner.diloco:
         for iteration, _ in kept[0]:
             learner.learn(iteration, [learner.diloco.rank])
             if iteration == LAST:
@@ -330,13 +330,19 @@ def under_a_kept_zip(rank, wrap, then):
             for iteration in iterations:
                 kept.clear()
                 learner.learn(iteration, [learner.diloco.rank])
-        learner.diloco.close(keep_own=True)
-    return learner.weights()
+        if not raises:
+            learner.diloco.close(keep_own=True)
+            return learner.weights()
+        raise ZeroDivisionError
+    with contextlib.nullcontext() if then == "goes on" else pytest.raises(BraidError, match="own_model"):
+        learner.weights()
+    with learner.diloco.own_model():
+        return learner.weights()
 
 
-@pytest.mark.parametrize("wrap", [ddp, fsdp])
-def test_a_loop_that_is_closed_late_keeps_the_weights_that_were_loaded(sites, wrap):
-    sites.launch(under_a_kept_zip, hosts=(0, 1), wrap=wrap, then="loads")
+@pytest.mark.parametrize("wrap, raises", [(ddp, True), (fsdp, True), (fsdp, False)])
+def test_a_loop_that_is_closed_late_keeps_the_weights_that_were_loaded(sites, wrap, raises):
+    sites.launch(under_a_kept_zip, hosts=(0, 1), wrap=wrap, then="loads", raises=raises)
     assert sites.result() == Learner(network()).weights()
 
 

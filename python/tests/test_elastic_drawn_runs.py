@@ -7,6 +7,7 @@ It draws a tenth as many runs as --loops says.
 
 # ruff: noqa: F811 (the fixture is imported)
 
+import contextlib
 import json
 import random
 import time
@@ -19,6 +20,7 @@ from conftest import PATIENT, SITES
 from exits import WAYS, for_each
 from sites import ddp, loss_on, sites  # noqa: F401
 from test_diloco import FRAGMENTS, network
+from test_diloco_breaks import PLAIN
 
 import braid.torch
 
@@ -126,8 +128,10 @@ def under_diloco(rank, plan, number):
         life.end(iteration, diloco.members, diloco)
 
     how, end = plan.exits.get(rank.site, ("break", LONGER))
-    with diloco:
+    with contextlib.nullcontext() if how in PLAIN else diloco:
         for_each(how, diloco.iterations((LONGER if plan.exits else COUNT) if number else 4 * ROUND), end - 1, train)
+    if how in PLAIN and plan.exits:
+        diloco.finish()
     return flat(life.model), diloco.members
 
 

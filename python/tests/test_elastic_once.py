@@ -73,6 +73,7 @@ FORMS = {
     "stage": (lambda run: run.stages.is_new(run.iteration) and scale_by(run, 0.9), None),
     "stage of a buffer": (lambda run: run.stages.is_new(run.iteration) and run.module.mask.mul_(0.9), None),
     "stage in a tensor": (lambda run: run.stages.tensor != run.iteration and scale_by(run, 0.9) and run.stages.tensor.fill_(run.iteration), None),
+    "stage beside a loader": (lambda run: next(run.stages.batches) + 1 and run.stages.is_new(run.iteration) and scale_by(run, 0.9), None),
     "own stage": (lambda run: run.own.is_new(run.iteration) and scale_by(run, 0.9), None),
     "flag": (lambda run: setattr(run.module.meter, "stop", run.iteration), lambda run: run.saved.append(run.module.meter.stop)),
     "held count": (lambda run: setattr(run.module, "scale", 1 / (1 + run.module.meter.count)), None),

@@ -343,7 +343,7 @@ def test_a_site_whose_shards_lie_otherwise_on_its_hosts_cannot_join(sites):
     assert sites.result() == alone(4, ranks=6)
 
 
-def joining_one_by_one(rank):
+def joining_one_by_one(rank, options):
     join = braid.torch._layout.Run.join
 
     def once_the_first_host_is_refused(run, *words, **options):
@@ -355,15 +355,16 @@ def joining_one_by_one(rank):
             rank.note("refused")
 
     braid.torch._layout.Run.join = once_the_first_host_is_refused
-    Trainer(fsdp(network())).join(3, {"codec": "raw"})
+    Trainer(fsdp(network())).join(3, options)
 
 
-def test_a_host_that_joins_after_its_site_was_refused_is_refused_too(sites):
+@pytest.mark.parametrize("hosts, options, words", [((0, 1), {"codec": "raw"}, "different settings"), ((1, 0), {}, "--node-rank")])
+def test_a_host_that_joins_after_its_site_was_refused_is_refused_too(sites, hosts, options, words):
     sites.launch(plainly, hosts=(0, 1))
     sites.wait("there")
     sites.kill("north")
-    sites.launch(joining_one_by_one, "north", hosts=(0, 1))
-    assert failed(sites.ends("north"), "BraidError", "different settings")
+    sites.launch(joining_one_by_one, "north", hosts=hosts, options=options)
+    assert failed(sites.ends("north"), "BraidError", words)
 
 
 def numbered(rank):

@@ -12,4 +12,3 @@
 | [A stream stalls when its only link's MTU falls to 1,100](bugs/only-link-shrinks-a-little.md) | It needs real TCP lanes. No test was written |
 | [A spare waits to join a lost job, and a woken sole member loses one](bugs/loss-is-never-said.md) | Each needs a wake within 0.4 s. No test was written |
 | [A node of a test's lab had gone](bugs/node-of-a-test-lab-had-gone.md) | It was seen once |
-| [A host that was left out is told that an abort's cause is forgotten](bugs/late-host-forgets-a-cause.md) | It is one seed, whose verdict changes with any change of timing |

@@ -26,8 +26,8 @@ const (
 	// Leaders assign aheadGain more for each unit of the mean square of links' changes, up to mostAhead.
 	// Up to calmChanges is the error of measuring them, for which a longer window would only cost time.
 	calmChanges = 0.06
-	aheadGain   = 2 * time.Second
-	mostAhead   = 1200 * time.Millisecond
+	aheadGain   = 4 * time.Second
+	mostAhead   = 2200 * time.Millisecond
 )
 
 // swings is how the links have been changing. Changes are counted as shares of a link's mean. The zero value has seen none.

@@ -62,6 +62,7 @@ type Attempt struct {
 	firstSent    time.Time // a chunk
 	tried        bool      // see keepsUp
 	told         telling
+	diversions   diversions
 	asking       asking
 	handing      handing
 	strain       strain
@@ -133,6 +134,7 @@ func (a *Attempt) Advance(now time.Time) {
 	}
 	a.now = now
 	a.followCapacity(now)
+	a.divert(now)
 	a.askSiblings(now)
 	a.assign(now)
 	a.review(now)
@@ -176,6 +178,7 @@ func (a *Attempt) Stop() {
 	}
 	a.waiting, a.unreviewed, a.earlyReviews, a.handing = nil, nil, nil, handing{}
 	a.lease.End()
+	a.diversions = diversions{}
 	a.job.host.tasks.dropEnded()
 	for out := range a.unacked { // in any order
 		a.job.host.sender.Cancel(&out.Message)

@@ -100,7 +100,7 @@ func (m *Message) Unpack() (notices []Message, err error) {
 		n.spec = Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.Number(maxSize))}
 		n.Group, n.Index, n.past, n.slice = u32(), u32(), u32(), u32()
 		n.Body = r.Bytes(int(r.Number(wire.MaxFrame)))
-		r.Require(n.Kind == kindBegun || n.Kind == kindAssign || n.Kind == kindOpening)
+		r.Require(n.Kind == kindBegun || n.Kind == kindAssign || n.Kind == kindOpening || n.Kind == kindSkipped || n.Kind == kindCharge)
 		notices = append(notices, n)
 	}
 	return notices, r.Err()

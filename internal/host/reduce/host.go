@@ -7,6 +7,8 @@
 // gives each slice its trees, a little ahead of need (assign.go, and package schedule), so
 // members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
 //
+// Where links swing, chunks that are still waiting are diverted (divert.go, charge.go).
+//
 // Each host measures what it can carry (meter.go) and tells its groups (capacity.go). Leaders fit their trees to that (fit.go).
 // Where one has no time to add and forward, they name a sibling with room (siblings.go, adders.go), which does so in its place (adding.go, handing.go).
 //
@@ -54,6 +56,8 @@ type Host struct {
 	Processors func() int
 	// DrawAdder, if set, names the adder of each rank of each slice that this host leads, whatever the hosts' loads. It is for the simulator and chaos.
 	DrawAdder func() uint8
+	// DrawWait, if set, gives the seconds that any way would take, so that chunks are diverted whatever the links. It is for them too.
+	DrawWait func() float64
 
 	sender  Sender
 	access  *access.Client  // for the table and the plan

@@ -21,6 +21,8 @@ const (
 	kindAskRoom             // member to sibling: how much could you add for me? See siblings.go
 	kindRoom                // the answer
 	kindSiblings            // member to leader: a serial, and what my siblings have answered
+	kindSkipped             // member to ancestor: the sum of these ranks has gone past you. See divert.go
+	kindCharge              // member to member: a serial, whom to pass this result on to, and who holds it. See charge.go
 	kinds
 
 	headSize = wire.MessageOverhead + 62

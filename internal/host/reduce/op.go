@@ -121,6 +121,10 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return transport.Used
 	case kindCapacity, kindRoom, kindSiblings: // Admit has taken it
 		return transport.Used
+	case kindSkipped:
+		return o.takeSkipped(now, m)
+	case kindCharge:
+		return o.takeCharge(now, m)
 	case kindFault:
 		return o.takeFault(now, m)
 	case kindOpening:

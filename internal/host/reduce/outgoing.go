@@ -34,6 +34,12 @@ type outgoing struct {
 	size    int  // of its chunk
 	work    int  // that it counts for in the step's unheard
 	handed  bool // it is an input for an adder: see handing.go
+
+	// Of a chunk that may be diverted.
+	rank      int
+	left      bool            // it has been sent or withdrawn
+	onLeaving func(time.Time) // may be nil
+	resultOf  *slice          // nil for a sum
 }
 
 // send sends m to a rank of its group.
@@ -105,7 +111,10 @@ func (out *outgoing) Sending(now time.Time) {
 		a.now = now
 		out.Urgent = a.atTail()
 		a.job.chunks++
-		a.firstSent = cmp.Or(a.firstSent, now)
+		a.firstSent, out.left = cmp.Or(a.firstSent, now), true
+		if out.onLeaving != nil {
+			out.onLeaving(now)
+		}
 	}
 }
 
@@ -113,6 +122,9 @@ func (out *outgoing) Sending(now time.Time) {
 func (out *outgoing) Acked(now time.Time) {
 	a := out.attempt
 	a.unheard -= out.work
+	if sl := out.resultOf; sl != nil {
+		sl.holders = sl.holders.With(mesh.Site(out.rank))
+	}
 	if out.work > 0 && len(a.waiting) > 0 {
 		a.job.host.sender.TickBy(now.Add(assignSoon))
 	}

@@ -27,6 +27,10 @@ type slice struct {
 	expected int           // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []arrival     // by sender, until summed
 	result   *arrival      // if it came before the trees
+	skipped  mesh.SiteSet  // ranks below this member whose inputs have gone past it
+	holders  mesh.SiteSet  // those known to have been given the result
+	owed     mesh.SiteSet  // those that this member was charged with before it was in dst
+	inDst    bool
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
@@ -63,6 +67,7 @@ func (sl *slice) release() {
 // spreadLater orders a link's queue: sums go before results, and then the oldest
 // slice first. The last chunks of a step are then those with least way to go.
 // It is finite so that a long step's results do not wait for all its sums.
+// Where links swing it is longer, since a result that waits has more ways round than a sum.
 const spreadLater = time.Second
 
 // unreadyWeight is what a chunk of a planned tree counts for in its link's backlog while it waits for others. The plan evens out
@@ -174,7 +179,7 @@ func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 		in.frame.Release()
 		return
 	}
-	sl.finished, sl.onward = true, in.ranks
+	sl.finished, sl.onward, sl.holders = true, in.ranks, sl.holders.With(mesh.Site(in.from))
 	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
 	o.giveDst(t, i)
 	t.inputs = append(t.inputs, *in)
@@ -235,27 +240,24 @@ func (o *Op) makeTotal(t *Task, i int) {
 	}
 }
 
-// children appends this member's children in a slice's tree, if all their partial
-// sums have come, and returns whose inputs the sum will then hold.
+// children appends the ranks that have sent this member sums, if the input of every rank below it has come
+// or gone past, and returns whose inputs the sum will then hold.
 func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
 	j, sl := o.attempt.job, o.slice(i)
 	ranks = mesh.SetOf(mesh.Site(j.rank))
+	below := sl.trees.Below(j.rank)
 	for rank := range j.sites {
-		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
 		if rank == j.rank || !sl.holds(rank) {
-			if child {
-				return nil, 0, false
-			}
 			continue
 		}
 		m := &sl.partials[rank]
-		if !child || m.trees != sl.trees.Hash || m.ranks&ranks != 0 {
+		if !m.ranks.Has(mesh.Site(rank)) || m.ranks&^below != 0 || m.trees != sl.trees.Hash || m.ranks&(ranks|sl.skipped) != 0 {
 			o.broken(now, rank, i, "a partial sum came by another tree")
 			return nil, 0, false
 		}
 		children, ranks = append(children, rank), ranks|m.ranks
 	}
-	return children, ranks, true
+	return children, ranks, below&^(ranks|sl.skipped) == 0
 }
 
 // spread passes on a result that is now in dst, if others are to have it.
@@ -273,19 +275,29 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	a, j, sl := o.attempt, o.attempt.job, o.slice(i)
 	j.shrinkage.note(sl.size, out.size())
-	onward := o.divide(now, sl)
 	for rank, site := range j.sites {
 		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*a.backlog(site, sl.modes.spread) -= uint64(sl.expected)
 		}
+	}
+	sl.onward, sl.inDst = sl.onward|sl.owed, true
+	sl.holders |= mesh.SetOf(mesh.Site(j.rank), mesh.Site(sl.trees.Root))
+	o.sendDown(now, i, out)
+}
+
+// sendDown sends a result on its way to the members that are named in its slice.
+func (o *Op) sendDown(now time.Time, i int, out *parcel) {
+	a, j, sl := o.attempt, o.attempt.job, o.slice(i)
+	onward := o.divide(now, sl)
+	for rank := range j.sites {
 		if onward[rank] != 0 {
 			down := o.chunk(kindResult, i)
 			down.ranks = onward[rank]
 			if down.ranks.Len() > 1 {
 				o.toAdder(now, &down, rank)
 			}
-			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
+			yield := spreadLater + 2*j.swings(now) - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
+			sent := o.sendDivertibly(now, rank, down, out, sl.sending(sl.modes.spread, yield))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				a.unheard += sent.work

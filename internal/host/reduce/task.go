@@ -237,7 +237,7 @@ func (t *Task) sendOn(now time.Time) {
 		parent := int(sl.trees.Reduce[j.rank])
 		o.toAdder(now, &up, parent)
 		*o.attempt.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		sent := o.attempt.sendChunk(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
+		sent := o.sendDivertibly(now, parent, up, &t.out, sl.sendingUp(o.attempt.job.rank))
 		if o.onlyFeeds() {
 			sent.work = o.spec.work(sl.size)
 		}

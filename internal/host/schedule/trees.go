@@ -89,6 +89,25 @@ func (t *Trees) HopsUp(rank int) (hops int) {
 	return hops
 }
 
+// Above returns the ranks on a sum's way from one to the root, which is among them.
+func (t *Trees) Above(rank int) (ranks mesh.SiteSet) {
+	for rank != t.Root {
+		rank = int(t.Reduce[rank])
+		ranks = ranks.With(mesh.Site(rank))
+	}
+	return ranks
+}
+
+// Below returns the ranks whose sums pass one.
+func (t *Trees) Below(rank int) (ranks mesh.SiteSet) {
+	for other := range t.Reduce {
+		if t.Above(other).Has(mesh.Site(rank)) {
+			ranks = ranks.With(mesh.Site(other))
+		}
+	}
+	return ranks
+}
+
 // HopsDown returns the most edges that a result crosses after it has reached a rank.
 func (t *Trees) HopsDown(rank int) (hops int) {
 	for child := range t.Spread {

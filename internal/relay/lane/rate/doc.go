@@ -31,6 +31,7 @@
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
 //	squeeze.go  a link that has just shrunk, by the rate at which packets arrive
+//	rise.go     a link that has just grown, by the queue that vanishes
 //	flood.go    a link whose queue has grown to seconds
 //	share.go    the pulses
 //	way.go      whether TCP gets past a limit on UDP

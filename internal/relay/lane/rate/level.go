@@ -86,3 +86,10 @@ func (v *level) probed(rate float64) {
 		*v = level{changed: true}
 	}
 }
+
+// climbed takes the rate of a probe in the midst of work. A shaper has no allowance left then, so far more is a real change.
+func (v *level) climbed(rate float64) {
+	if rate > mostGain*v.rate {
+		*v = level{changed: true}
+	}
+}

@@ -126,6 +126,7 @@ type Link struct {
 	mustered  int // see Muster
 
 	ends  ends
+	climb climb
 	proof proof
 	level level
 	slump slump
@@ -300,6 +301,9 @@ func (l *Link) learn(s sample) {
 	s = l.excuse(s)
 	wasEmpty := l.empty()
 	span := s.span + l.learnQueue(s)
+	if !wasEmpty && l.empty() {
+		l.noteVanishing(s)
+	}
 	overflowed := l.learnLoss(s)
 	l.testSlump(s)
 	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.

@@ -122,6 +122,8 @@ func (l *Link) considerProbe() {
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
+	case l.climbDue(): // work fills most of it, so it is not in the budget
+		p.Probe, p.again = l.shortProbe(l.climb.rate), false
 	case p.again || l.probeDue():
 		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
@@ -151,10 +153,15 @@ func (l *Link) firstProbe() mesh.Probe {
 
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
-	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
+	next := l.shortProbe(min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity))
+	next.Slot = int64(l.trunk.Turn)
+	return next
+}
+
+func (l *Link) shortProbe(rate float64) mesh.Probe {
 	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
-	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
+	return mesh.Probe{LeadIn: probeLeadIn, Length: length, Rate: rate}
 }
 
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
@@ -198,6 +205,10 @@ func (l *Link) learnProbe(s *slot) {
 		p.joint.sent = min(s.Sent/p.Length.Seconds()*l.yield, p.joint.offered)
 		p.joint.arrived, p.joint.slowed = rate*l.yield, filled || s.Lost > s.Sent/2
 		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
+		return
+	}
+	if l.climb.rate > 0 && l.mode == own {
+		l.learnClimb(s, rate, filled)
 		return
 	}
 	switch {

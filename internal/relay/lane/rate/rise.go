@@ -1,0 +1,79 @@
+package rate
+
+import "time"
+
+// Haste takes over a second to find that a link has grown sevenfold, and only if work presses it all that time. But a full link tells of a
+// rise as soon as of a fall: its queue vanishes, faster than its capacity could have served it. Such a link is probed at once, in the midst of its
+// work, and again faster until it slows the probe. So is one that has long been pressed and never been full. See journal/swings.md.
+
+const (
+	// A queue has vanished if vanishedQueue more of it has gone than the capacity explains.
+	vanishedQueue = 8 * time.Millisecond
+	// A link has been pressed for long after longCalm, or half of that if it has slumped.
+	longCalm = 300 * time.Millisecond
+	// The first probe is at leastClimb times the capacity, or more if the link has been faster, up to mostClimb.
+	leastClimb, mostClimb = 4.0, 9.0
+	// A link has risen if it carries risenGain times its capacity.
+	risenGain = 1.5
+)
+
+// climb is a series of probes of a link that seems to have risen.
+type climb struct {
+	vanished bool    // its queue has, since the last decision
+	rate     float64 // of the next probe, or of the one that is awaited; 0 if there is none
+}
+
+// noteVanishing takes a sample that has ended the link's queue.
+func (l *Link) noteVanishing(s sample) {
+	explained := s.span - min(seconds(s.sent/l.capacity), s.span)
+	l.climb.vanished = s.timed && s.fed() && -l.growth-explained > vanishedQueue
+}
+
+// climbs reports whether a probe could show a rise, and do no harm. A shallow link would lose it, and other limits would slow it.
+func (l *Link) climbs() bool {
+	return l.mode == own && l.trunk.Busy && !l.shallow() && !l.spare() && l.part.allowed == 0 && l.trunk.Narrowest == 0 &&
+		l.capacity >= leastPulsing && !l.flooded()
+}
+
+// climbDue begins a climb or goes on with one, if it should, and reports whether there is one.
+func (l *Link) climbDue() bool {
+	c, slumped := &l.climb, l.capacity < slumpShare*l.peak
+	vanished, patience := c.vanished && (slumped || !l.level.wavers()), longCalm
+	if slumped {
+		patience /= 2
+	}
+	c.vanished = false
+	switch {
+	case !l.climbs():
+		c.rate = 0
+	case c.rate == 0 && (vanished || l.calm >= patience) && l.empty() && l.tokens < noQueue:
+		c.rate = min(max(proofGain*l.peak, leastClimb*l.capacity), mostClimb*l.capacity)
+	}
+	return c.rate > 0
+}
+
+// learnClimb takes the rate at which a probe arrived. It may have spent tokens, until the link has run further ahead than any bucket lets it.
+func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
+	p, c := &l.probe, &l.climb
+	ahead := scale(p.LeadIn+p.Length, rate/l.capacity-1)
+	risen, proved := rate > risenGain*l.capacity, l.unused < ahead/2
+	c.rate, l.calm, l.unused = 0, 0, max(l.unused-max(ahead, 0), 0)
+	if s.Timed {
+		l.reported = s.Queue
+	}
+	if !risen {
+		return
+	}
+	if proved {
+		l.level.climbed(rate)
+		l.proof.most, l.peak, l.bucket, l.bucketUntil = max(l.proof.most, rate), max(l.peak, rate), 0, 0
+	}
+	l.setCapacity(max(l.capacity, l.credible(rate)))
+	l.become(own)
+	switch {
+	case !filled && l.limited(firstGain*rate) > p.Rate:
+		c.rate = firstGain * rate
+	case !proved:
+		c.rate = p.Rate
+	}
+}

@@ -92,7 +92,7 @@ race-sim: test-deps
 	nice go test -race -short -timeout 40m $(SIM) -run Seed
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Launch|Succession|Casualty|Circle|Lasting|Grace|Kind|Away|LateRoot|LateAmidRelayFault|Reserve|Revival|KeptPlace|Silence|Turn|Share|Stolen|Adder|ElasticAdder|OnlyRelay|OnlyRelayLaunch)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Launch|Succession|Casualty|Circle|Lasting|Grace|Kind|Away|LateRoot|LateAmidRelayFault|Reserve|Revival|KeptPlace|Silence|Turn|Share|Stolen|Diversion|ElasticDiversion|Adder|ElasticAdder|OnlyRelay|OnlyRelayLaunch)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 models: test-deps ## Search the models of agreement to their largest sizes (minutes)
 	go test -timeout 0 $(MODELS) -states 5000000

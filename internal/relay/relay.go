@@ -75,7 +75,7 @@ func (r *Relay) Reconfigure(relays []uint8, policies []mesh.Policy, uplink mesh.
 func (r *Relay) Tick(now time.Time) {
 	r.Trace.Tick(now, r.deadline, r.readCounters)
 	r.health.pulse.Woke(now.Sub(r.deadline))
-	r.lead.lateness.note(now.Sub(r.deadline))
+	r.lead.lateness.note(now, r.deadline)
 	r.deadline = now.Add(idleTick)
 	r.siblings.Tick(now)
 	for _, o := range r.outlets {

@@ -71,7 +71,7 @@ func (ld *lead) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (
 	}
 	state := rate.Trunk{Policy: ld.fw.outlets[to].policy(), Clock: ld.clock.read(now), Through: lanes.through, RTT: lanes.RTT, Sized: float64(len(ld.cfg.Relays)) * ld.cfg.LaneRate,
 		Arrivals: lanes.arrivals, Ends: lanes.queue, Narrowest: lanes.narrowest, Behind: ld.lateness.behind(), Busy: ld.member.busy, Soon: ld.soon, Turn: (int(to) - int(ld.cfg.Site) - 1 + ld.cfg.Sites) % ld.cfg.Sites}
-	state.Gauged = ld.hauls.Gauged(to)
+	state.Gauged, state.Stalled = ld.hauls.Gauged(to), ld.lateness.stalled(now)
 	var link mesh.Link
 	if lanes.paced > 0 {
 		control.Learn(state)

@@ -23,11 +23,12 @@ const (
 	swingPrior = noiseBand * noiseBand
 	// A link that has collapsed is planned at no more than mostReturn times its reading.
 	mostReturn = 4
-	// Leaders assign aheadGain more for each unit of the mean square of links' changes, up to mostAhead.
-	// Up to calmChanges is the error of measuring them, for which a longer window would only cost time.
+	// Up to calmChanges, the mean square of links' changes is the error of measuring them, for which a longer window would only cost time.
+	// For an excess of x, leaders assign x(1 + aheadCurve x) aheadGain more, up to mostAhead.
 	calmChanges = 0.06
-	aheadGain   = 4 * time.Second
-	mostAhead   = 2200 * time.Millisecond
+	aheadCurve  = 4
+	aheadGain   = 2 * time.Second
+	mostAhead   = 3 * time.Second
 )
 
 // swings is how the links have been changing. Changes are counted as shares of a link's mean. The zero value has seen none.
@@ -49,7 +50,8 @@ func (s *swings) forecast(now time.Time, net *network, busy bool) {
 	} else {
 		s.kept = nil
 	}
-	back := min(max(s.returns/(s.gaps+swingPrior*max(s.count, 1)), 0), 1)
+	// The more they move, the longer slices wait for them, and the further they have gone back by then.
+	back := min(max(s.returns/(s.gaps+swingPrior*max(s.count, 1)), 0)*(1+2*s.unrest()), 1)
 	for l, mean := range s.mean {
 		if c := &net.capacity[l]; mean > 0 {
 			*c = min(*c+back*(mean-*c), mostReturn**c)
@@ -93,5 +95,9 @@ func (s *swings) compare(net *network) {
 
 // ahead returns how much more work leaders should keep assigned than steady links need.
 func (s *swings) ahead() time.Duration {
-	return min(time.Duration(max(s.changes/max(s.count, 1)-calmChanges, 0)*float64(aheadGain)), mostAhead)
+	x := s.unrest()
+	return min(time.Duration(x*(1+aheadCurve*x)*float64(aheadGain)), mostAhead)
 }
+
+// unrest returns the mean square of links' changes, beyond the error of measuring them.
+func (s *swings) unrest() float64 { return max(s.changes/max(s.count, 1)-calmChanges, 0) }

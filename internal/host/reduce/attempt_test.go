@@ -28,6 +28,7 @@ type party struct {
 type letter struct {
 	from mesh.Host
 	*transport.Message
+	sent bool
 }
 
 // member is a Sender and an Owner.
@@ -40,7 +41,7 @@ type member struct {
 }
 
 func (m *member) Send(_ time.Time, msg *transport.Message) {
-	m.party.letters = append(m.party.letters, letter{m.Self(), msg})
+	m.party.letters = append(m.party.letters, letter{from: m.Self(), Message: msg})
 }
 
 func (m *member) Cancel(msg *transport.Message) {
@@ -100,6 +101,10 @@ func (p *party) run(most int) {
 		}
 		i := p.rand.IntN(len(p.letters))
 		l := p.letters[i]
+		if !l.sent {
+			p.letters[i].sent = true
+			l.Owner.Sending(p.now)
+		}
 		to := p.hosts[slices.IndexFunc(p.hosts, func(m *member) bool { return m.Self() == l.To })]
 		frame := wire.Alloc(len(l.Head) + len(l.Body))
 		m, err := Decode(append(append(frame.B[:0], l.Head...), l.Body...))
@@ -126,7 +131,6 @@ func (p *party) run(most int) {
 		}
 		if p.rand.IntN(3) > 0 {
 			p.letters = slices.Delete(p.letters, i, i+1)
-			l.Owner.Sending(p.now)
 			l.Owner.Acked(p.now)
 		}
 	}

@@ -21,8 +21,8 @@ import (
 
 const (
 	divertEvery = 20 * time.Millisecond
-	// divertGain is the seconds that a diversion must save. A charge rests on the table, which is older, and must save chargeGain.
-	divertGain, chargeGain = 0.15, 0.25
+	// The seconds that a diversion must save. A result that goes the long way needs one more hop, and a charge rests on the table, which is old.
+	sumGain, resultGain, chargeGain = 0.05, 0.15, 0.25
 	// readyShare of the backlog in the table is taken to be waiting for the link, and the rest for other chunks.
 	readyShare = 0.5
 	// A host's siblings choose as it does, and other sites may too. So each charge counts that many times, for as long as the table may not show it.
@@ -74,7 +74,7 @@ func (o *Op) keepUnsent(out *outgoing, m *Message, rank int) {
 // divert moves the chunks that would arrive sooner another way.
 func (a *Attempt) divert(now time.Time) {
 	d, j := &a.diversions, a.job
-	if len(d.chunks) == 0 || now.Sub(d.at) < divertEvery {
+	if len(d.chunks) == 0 || (now.Sub(d.at) < divertEvery && j.host.DrawWait == nil) {
 		return
 	}
 	d.charged = mesh.Pad(d.charged, len(j.sites)*len(j.sites))
@@ -96,7 +96,7 @@ func (a *Attempt) divert(now time.Time) {
 			group = c.op.name.Group
 			spared = a.column(now, group).limited
 		}
-		if from := c.rank; waits[from] > divertGain && !math.IsInf(waits[from], 1) {
+		if from := c.rank; waits[from] > sumGain && !math.IsInf(waits[from], 1) {
 			if to, moved := c.divert(now, &waits, spared); moved {
 				waits[from], waits[to] = j.ownWait(now, from), j.ownWait(now, to)
 			}
@@ -107,21 +107,21 @@ func (a *Attempt) divert(now time.Time) {
 // divert takes the best way, but through none of the ranks that are spared. It returns the rank that it has turned to, if any.
 func (c unsent) divert(now time.Time, waits *[mesh.MaxSites]float64, spared mesh.SiteSet) (best int, moved bool) {
 	j, sl := c.op.attempt.job, &c.op.slices[c.slice]
-	others, holders := c.ranks, sl.holders
+	others, holders, gain := c.ranks, sl.holders, resultGain
 	if c.kind == kindPartial {
-		others, holders = sl.trees.Above(j.rank), 0
+		others, holders, gain = sl.trees.Above(j.rank), 0, sumGain
 	} else if c.op.codec().Lossy() { // a holder has only the values, which are several times as large
 		holders = 0
 	}
 	candidates := (others | holders) &^ spared &^ mesh.SetOf(mesh.Site(j.rank), mesh.Site(c.rank))
-	best, least := c.rank, waits[c.rank]-divertGain
+	best, least := c.rank, waits[c.rank]
 	for rank := range j.sites {
 		if !candidates.Has(mesh.Site(rank)) {
 			continue
 		}
-		wait := waits[rank]
+		wait := waits[rank] + gain
 		if !others.Has(mesh.Site(rank)) {
-			wait = c.op.attempt.waitAt(now, rank, c.rank) + chargeGain - divertGain
+			wait = c.op.attempt.waitAt(now, rank, c.rank) + chargeGain
 		}
 		if wait < least {
 			best, least = rank, wait

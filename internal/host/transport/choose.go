@@ -207,6 +207,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	}
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
+	doubt := 1.0 // where links swing, either of a detour's may slump before its backlog has gone
+	if edges := q.messages[0].Edges; edges != nil {
+		doubt += edges.Ahead(now).Seconds()
+	}
 	for _, p := range r.Detours {
 		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
 			continue
@@ -214,7 +218,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 		if choosy && p.Capacity < r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
 			continue
 		}
-		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
+		if arrival := p.Delay + time.Duration(doubt*float64(p.Backlog)); arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

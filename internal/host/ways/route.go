@@ -36,6 +36,8 @@ type Route struct {
 type Edges interface {
 	// PathsOf returns nil for an edge that takes its own link.
 	PathsOf(now time.Time, from, to mesh.Site) []mesh.Path
+	// Ahead returns how much more work the plan keeps assigned because links swing.
+	Ahead(now time.Time) time.Duration
 }
 
 // edge is one job's working paths to a site.

@@ -44,6 +44,8 @@ var hooks = []hook{
 			return true
 		}`},
 	{file: "host/reduce/moves.go", at: "!p.Alike(j.placement, group)", after: " && !plant.On(plant.MoveKeepsOpening)"},
+	{file: "host/reduce/divert.go", at: "rank != to;", before: "!plant.On(plant.SkippedUntold) && "},
+	{file: "host/reduce/charge.go", at: "if !sl.inDst", after: " || plant.On(plant.ChargeDropped)"},
 	{file: "host/reduce/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]Message"},
 	{file: "host/reduce/adding.go", at: "t.sum.Own = own.B", after: "\nt.plantAtSibling()"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},

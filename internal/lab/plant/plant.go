@@ -30,6 +30,10 @@ const (
 	MoveKeepsOpening Bug = "move-keeps-opening" // a group's old members begin it by an opening that the new one lacks
 	MoveOutlivesView Bug = "move-outlives-view" // groups stay where they had moved to, though a host that has restarted cannot know that
 
+	// Where chunks are diverted.
+	SkippedUntold Bug = "skipped-untold" // an ancestor that a sum has gone past is not told
+	ChargeDropped Bug = "charge-dropped" // a holder that is charged with a result does not send it
+
 	// In elastic jobs.
 	TwoMemberships Bug = "two-memberships"  // a site leaves out those it cannot hear, with no majority
 	ExcludedInput  Bug = "excluded-input"   // a result is kept though one of its sites has been left out

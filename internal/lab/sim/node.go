@@ -140,6 +140,9 @@ func (p *process) startHost(relays []uint8) {
 	if w.moves {
 		core.Collectives.DrawPlace = drawPlaces(w.rand)
 	}
+	if w.diverts {
+		core.Collectives.DrawWait = func() float64 { return w.rand.Float64() / 2 }
+	}
 	if w.adders {
 		core.Collectives.DrawAdder = func() uint8 { return oneOf[uint8](w.rand, 0, 1, 1, 2) }
 	}

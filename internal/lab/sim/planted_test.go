@@ -59,6 +59,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.MoveLost:         "was dealt to 0 hosts",
 		plant.MoveKeepsOpening: "for no reason|has not finished the step",
 		plant.MoveOutlivesView: "was dealt to . hosts|has not finished the step",
+		plant.SkippedUntold:    "for no reason|has not finished the step",
+		plant.ChargeDropped:    "for no reason|has not finished the step",
 		plant.FalseTie:         "are tied, though they are independent",
 		plant.NoFence:          "two runs",
 		plant.NoAnchor:         "was lost with no cause",
@@ -110,6 +112,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestAdderSeeds", "TestElasticAdderSeeds"}
 	case plant.MoveLost, plant.MoveKeepsOpening, plant.MoveOutlivesView:
 		return []string{"TestMoveSeeds"}
+	case plant.SkippedUntold, plant.ChargeDropped:
+		return []string{"TestDiversionSeeds"}
 	case plant.NoAnchor:
 		return []string{"TestOnlyRelaySeeds"}
 	case plant.AnyDisk, plant.StaleAnchor:

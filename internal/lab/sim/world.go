@@ -51,6 +51,7 @@ type config struct {
 	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go
 	stolen        bool    // machines lose time, or handle few packets
+	diverts       bool    // hosts divert chunks at random
 	adders        bool    // leaders name them at random
 	moves         bool    // jobs have dealt groups, which move at random
 	everyKind     bool    // of operation is drawn

@@ -81,6 +81,7 @@ type Trunk struct {
 	Ends      time.Duration // the mean queue in the relays at their ends. Each lane's own has been taken off its slots
 	Narrowest float64       // the least capacity of those relays; 0 unless one has been full
 	Behind    bool          // this machine has lately been too busy to keep time, which lengthens every round trip
+	Stalled   bool          // it has just been stopped for a while, which passes for a queue
 	Sized     float64       // the rate that all its lanes together are meant for; 0 if that is not known
 	Busy      bool          // some site has work
 	Soon      bool          // a step is about to begin
@@ -218,8 +219,13 @@ func (l *Link) Learn(t Trunk) {
 	l.trunk, l.carried = t, false
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
+	before, known := l.capacity, l.mode != starting
 	l.learnArrivals()
 	l.judge(t.Through)
+	// Where leads keep stalling they keep changing, and each new one takes what the last believed for the link's peak. So no wrong fall would be undone.
+	if t.Stalled && known && !l.loss.overflowing {
+		l.setCapacity(max(l.capacity, before))
+	}
 	l.watchRoundTrip()
 	l.considerProbe()
 }

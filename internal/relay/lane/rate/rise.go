@@ -1,16 +1,20 @@
 package rate
 
-import "time"
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
 
 // Haste takes over a second to find that a link has grown sevenfold, and only if work presses it all that time. But a full link tells of a
 // rise as soon as of a fall: its queue vanishes, faster than its capacity could have served it. Such a link is probed at once, in the midst of its
-// work, and again faster until it slows the probe. So is one that has long been pressed and never been full. See journal/swings.md.
+// work, and again faster until it slows the probe. So is one that work has found to have more room. See journal/swings.md.
 
 const (
 	// A queue has vanished if vanishedQueue more of it has gone than the capacity explains.
 	vanishedQueue = 8 * time.Millisecond
-	// A link has been pressed for long after longCalm, or half of that if it has slumped.
-	longCalm = 300 * time.Millisecond
+	// A link has long been pressed with no queue after longCalm.
+	longCalm = 150 * time.Millisecond
 	// The first probe is at leastClimb times the capacity, or more if the link has been faster, up to mostClimb.
 	leastClimb, mostClimb = 4.0, 9.0
 	// A link has risen if it carries risenGain times its capacity.
@@ -19,7 +23,8 @@ const (
 
 // climb is a series of probes of a link that seems to have risen.
 type climb struct {
-	vanished bool    // its queue has, since the last decision
+	vanished bool    // its last queue did
+	proved   bool    // the probes have shown more than tokens could
 	rate     float64 // of the next probe, or of the one that is awaited; 0 if there is none
 }
 
@@ -35,19 +40,27 @@ func (l *Link) climbs() bool {
 		l.capacity >= leastPulsing && !l.flooded()
 }
 
+// hasRoom reports whether the link seems to carry far more than its capacity.
+func (l *Link) hasRoom() bool {
+	switch vanished := l.climb.vanished; {
+	case l.capacity < slumpShare*l.peak && !l.level.wavers():
+		return vanished || l.calm >= longCalm
+	case l.level.wavers(): // a shaper's queue vanishes all the time, but is soon back
+		return l.calm >= 2*longCalm || (vanished && l.calm >= longCalm)
+	default:
+		return vanished || (l.calm > mesh.SlotTime && l.capacity > proofGain*l.whole)
+	}
+}
+
 // climbDue begins a climb or goes on with one, if it should, and reports whether there is one.
 func (l *Link) climbDue() bool {
-	c, slumped := &l.climb, l.capacity < slumpShare*l.peak
-	vanished, patience := c.vanished && (slumped || !l.level.wavers()), longCalm
-	if slumped {
-		patience /= 2
-	}
-	c.vanished = false
+	c, sign := &l.climb, l.hasRoom()
+	c.vanished = c.vanished && l.calm > 0 && l.empty()
 	switch {
 	case !l.climbs():
 		c.rate = 0
-	case c.rate == 0 && (vanished || l.calm >= patience) && l.empty() && l.tokens < noQueue:
-		c.rate = min(max(proofGain*l.peak, leastClimb*l.capacity), mostClimb*l.capacity)
+	case c.rate == 0 && sign && l.empty() && l.tokens < noQueue:
+		*c = climb{rate: min(max(proofGain*l.peak, leastClimb*l.capacity), mostClimb*l.capacity)}
 	}
 	return c.rate > 0
 }
@@ -56,15 +69,15 @@ func (l *Link) climbDue() bool {
 func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	p, c := &l.probe, &l.climb
 	ahead := scale(p.LeadIn+p.Length, rate/l.capacity-1)
-	risen, proved := rate > risenGain*l.capacity, l.unused < ahead/2
-	c.rate, l.calm, l.unused = 0, 0, max(l.unused-max(ahead, 0), 0)
+	*c = climb{proved: c.proved || l.unused < ahead/2}
+	l.calm, l.unused, l.whole = 0, max(l.unused-max(ahead, 0), 0), max(l.whole, l.capacity)
 	if s.Timed {
 		l.reported = s.Queue
 	}
-	if !risen {
+	if rate < risenGain*l.capacity {
 		return
 	}
-	if proved {
+	if c.proved {
 		l.level.climbed(rate)
 		l.proof.most, l.peak, l.bucket, l.bucketUntil = max(l.proof.most, rate), max(l.peak, rate), 0, 0
 	}
@@ -73,7 +86,7 @@ func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	switch {
 	case !filled && l.limited(firstGain*rate) > p.Rate:
 		c.rate = firstGain * rate
-	case !proved:
+	case !c.proved:
 		c.rate = p.Rate
 	}
 }

@@ -19,6 +19,8 @@ const (
 	// It has really changed once it is mostAstray behind the level, or ahead of it, not counting differences of up to levelSlack.
 	mostAstray = 150 * time.Millisecond
 	levelSlack = 0.1
+	// Or once it seems to have changed collapse times over.
+	collapse = 3
 )
 
 // level is what a link has carried over seconds. The zero value knows nothing.
@@ -49,7 +51,6 @@ func (v *level) observe(rate float64, span time.Duration) {
 
 // hold returns how much to believe of a new capacity. No shaper takes back so much that a link seems to have collapsed.
 func (v *level) hold(capacity float64) float64 {
-	const collapse = 3
 	if capacity < v.rate/collapse {
 		*v = level{changed: true}
 	}
@@ -87,9 +88,9 @@ func (v *level) probed(rate float64) {
 	}
 }
 
-// climbed takes the rate of a probe in the midst of work. A shaper has no allowance left then, so far more is a real change.
+// climbed takes the rate of a probe in the midst of work. A shaper has little allowance left then.
 func (v *level) climbed(rate float64) {
-	if rate > mostGain*v.rate {
+	if rate > collapse*v.rate {
 		*v = level{changed: true}
 	}
 }

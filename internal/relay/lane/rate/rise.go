@@ -43,12 +43,12 @@ func (l *Link) climbs() bool {
 // hasRoom reports whether the link seems to carry far more than its capacity.
 func (l *Link) hasRoom() bool {
 	switch vanished := l.climb.vanished; {
-	case l.capacity < slumpShare*l.peak && !l.level.wavers():
+	case l.capacity < slumpShare*l.peak:
 		return vanished || l.calm >= longCalm
 	case l.level.wavers(): // a shaper's queue vanishes all the time, but is soon back
-		return l.calm >= 2*longCalm || (vanished && l.calm >= longCalm)
+		return l.calm >= 2*longCalm
 	default:
-		return vanished || (l.calm > mesh.SlotTime && l.capacity > proofGain*l.whole)
+		return (vanished && l.calm >= longCalm/2) || (l.calm > mesh.SlotTime && l.capacity > risenGain*l.whole)
 	}
 }
 
@@ -69,7 +69,7 @@ func (l *Link) climbDue() bool {
 func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	p, c := &l.probe, &l.climb
 	ahead := scale(p.LeadIn+p.Length, rate/l.capacity-1)
-	*c = climb{proved: c.proved || l.unused < ahead/2}
+	*c = climb{proved: c.proved || l.unused < ahead/2 || rate < proofGain*l.peak}
 	l.calm, l.unused, l.whole = 0, max(l.unused-max(ahead, 0), 0), max(l.whole, l.capacity)
 	if s.Timed {
 		l.reported = s.Queue
@@ -77,13 +77,16 @@ func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	if rate < risenGain*l.capacity {
 		return
 	}
+	// Only work raises the peak and the proof, which later probes go by. A shaper can deceive even this one.
+	believed := l.credible(rate)
 	if c.proved {
+		believed, l.bucket, l.bucketUntil = rate, 0, 0
 		l.level.climbed(rate)
-		l.proof.most, l.peak, l.bucket, l.bucketUntil = max(l.proof.most, rate), max(l.peak, rate), 0, 0
 	}
-	l.setCapacity(max(l.capacity, l.credible(rate)))
+	l.setCapacity(max(l.capacity, believed))
 	l.become(own)
 	switch {
+	case l.level.wavers():
 	case !filled && l.limited(firstGain*rate) > p.Rate:
 		c.rate = firstGain * rate
 	case !c.proved:

@@ -122,8 +122,9 @@ func (l *Link) considerProbe() {
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
-	case l.climbDue(): // work fills most of it, so it is not in the budget
+	case l.climbDue():
 		p.Probe, p.again = l.shortProbe(l.climb.rate), false
+		p.budget.bytes -= max(p.Rate-max(proofGain*l.peak, l.capacity), 0) * (p.LeadIn + p.Length).Seconds()
 	case p.again || l.probeDue():
 		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()

@@ -40,11 +40,15 @@ func (l *Link) climbs() bool {
 		l.capacity >= leastPulsing && !l.flooded()
 }
 
-// hasRoom reports whether the link seems to carry far more than its capacity.
+func (l *Link) slumped() bool { return l.capacity < slumpShare*l.peak }
+
+// hasRoom reports whether the link seems to carry far more than its capacity. Only the way back to its peak is outside the budget.
 func (l *Link) hasRoom() bool {
 	switch vanished := l.climb.vanished; {
-	case l.capacity < slumpShare*l.peak:
+	case l.slumped():
 		return vanished || l.calm >= longCalm
+	case !l.probe.budget.affords(l.trunk.Clock):
+		return false
 	case l.level.wavers(): // a shaper's queue vanishes all the time, but is soon back
 		return l.calm >= 2*longCalm
 	default:
@@ -85,10 +89,11 @@ func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	}
 	l.setCapacity(max(l.capacity, believed))
 	l.become(own)
+	next := l.limited(mesh.Lesser(firstGain*rate, risenGain*l.trunk.Sized))
 	switch {
 	case l.level.wavers():
-	case !filled && l.limited(firstGain*rate) > p.Rate:
-		c.rate = firstGain * rate
+	case !filled && next > proofGain*rate:
+		c.rate = next
 	case !c.proved:
 		c.rate = p.Rate
 	}

@@ -10,10 +10,10 @@ func TestARiseIsFoundWithinAFewRoundTrips(t *testing.T) {
 	for _, lanes := range []int{1, 4} {
 		for _, rtt := range []time.Duration{30 * ms, 90 * ms, 180 * ms} {
 			t.Run(fmt.Sprint(lanes, " lanes ", rtt), func(t *testing.T) {
-				l := newLink(t, 10*mbit, rtt)
+				l := newLink(t, 24*mbit, rtt)
 				busyTrunk(l, lanes, 0)
-				l.rate *= 10
-				l.run(4*rtt + 800*ms)
+				l.rate *= 8
+				l.run(4*rtt + 600*ms)
 				if believed := l.lead.trunk.Capacity / l.rate; believed < 0.7 || believed > 1.3 {
 					t.Errorf("it is believed to carry %.2f of what it does", believed)
 				}

@@ -116,6 +116,15 @@ func (m *Meter) Probing(now time.Duration) bool {
 	return since >= 0 && since < m.pace.Probe.LeadIn+m.pace.Probe.Length
 }
 
+// Pause returns for how much longer the lane is to send no chunks. After a probe they would share its slot, and hide how fast it arrived.
+func (m *Meter) Pause(now time.Duration) time.Duration {
+	since := now - m.ProbeAt() - m.pace.Probe.LeadIn
+	if since < m.pace.Probe.Length {
+		return 0
+	}
+	return max(mesh.SlotTime-since, 0)
+}
+
 // ProbeAt returns when the last probe that was asked for begins.
 func (m *Meter) ProbeAt() time.Duration {
 	return time.Duration(m.pace.Probe.Slot)*mesh.SlotTime - m.pace.Probe.LeadIn - m.clock

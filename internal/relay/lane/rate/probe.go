@@ -272,11 +272,19 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	sending := max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early // the timed lane may have lost its last packets
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
-	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent
+	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * l.leadInSent(leadIn)
 	rate = (l.loss.passed(s.Sent, s.Lost) + behind) / (sending + max(growth, 0)).Seconds()
 	// If a new link's bucket ran out only after the lead-in, part of that rate was tokens.
 	primed := l.mode != starting || leadIn.Queue > noQueue || l.loss.excessive(leadIn.Sent, leadIn.Lost)
 	return rate, primed && rate*sending.Seconds() < slowedShare*(s.Sent+behind)
+}
+
+// leadInSent returns the bytes of a probe's lead-in. In the midst of work, its slot has others before them.
+func (l *Link) leadInSent(leadIn *slot) float64 {
+	if !l.trunk.Busy {
+		return leadIn.Sent
+	}
+	return min(leadIn.Sent, l.probe.Rate*l.probe.LeadIn.Seconds())
 }
 
 // measureLongProbe goes by the probe's second half. Most of it may be lost, and one slot's survivors are then too few.

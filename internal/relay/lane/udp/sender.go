@@ -258,6 +258,11 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.inFlight > s.rate.Window(s.now)+2*MaxBatch || s.rate.Squeezed(s.now) {
 		return nil, 0
 	}
+	if pause := s.rate.Pause(s.now); pause > 0 {
+		s.drained = true
+		s.deadline = min(s.deadline, s.now+pause, s.pingAt())
+		return nil, 0
+	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
 	}

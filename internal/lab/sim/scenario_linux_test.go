@@ -201,13 +201,14 @@ func (m measurement) run(t *testing.T) (got figures) {
 			tenant.count(sc, -1, clock(s.now))
 		}
 		var took time.Duration
-		spent := s.spent()
+		spent, began, stop := s.spent(), s.now, m.study.watch(s)
 		if sc.Job.Bytes > 0 {
 			took = job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
 		} else {
 			took, floorS = s.sendStreams(sc), floor.Seconds(m.full, floor.Streams, start)
 			job.summed = s.now
 		}
+		stop(job.summed - began)
 		for _, tenant := range tenants {
 			tenant.count(sc, 1, clock(s.now))
 		}

@@ -29,6 +29,7 @@ type study struct {
 	gap     time.Duration       // all of it is simulated
 	allowed time.Duration       // for a step, on the traces' clock
 	floors  map[float64]float64 // that are already known, by start
+	account *account            // may be nil
 }
 
 // floor works on a nil study too.
@@ -37,6 +38,14 @@ func (s *study) floor(sc *scenario.Scenario, startS float64) float64 {
 		return s.floors[startS]
 	}
 	return floor.Seconds(sc, floor.Trees, startS)
+}
+
+// watch is account.watch, and works on a nil study too.
+func (s *study) watch(world *script) (stop func(results time.Duration)) {
+	if s == nil || s.account == nil {
+		return func(time.Duration) {}
+	}
+	return s.account.watch(world)
 }
 
 // findings are a study's.
@@ -98,6 +107,10 @@ func runStudy(t *testing.T, before findings) findings {
 		if before.Setup == got.Setup {
 			s.floors[step.Start] = step.Floor
 		}
+	}
+	if *studyAccount > 0 {
+		s.account = new(account)
+		defer s.account.print(*studyAccount)
 	}
 	t.Run("all", func(t *testing.T) {
 		for i := range got.Worlds {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -93,7 +94,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
 // So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
 func (j *Job) toll(sl *slice) float64 {
-	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
+	if sl.modes.spread != transport.Edge || sl.owner == j.rank || (sl.trees.Due != nil && schedule.X("div", 0) == 0) {
 		return math.Inf(1)
 	}
 	return usualToll

@@ -124,10 +124,16 @@ func (o *Op) offerOpening(now time.Time) {
 	a, j := o.attempt, o.attempt.job
 	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
 	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups()
+	if b := schedule.X("whole", 0); b > 0 {
+		whole = j.scheduler.Whole(now, whole, b)
+	}
 	f := a.fitter(now, o.name.Group, &a.offered)
 	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
 	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
-	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
+	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees), 64)
+	if schedule.X("whole", 0) > 0 {
+		share.Bytes = int(schedule.X("whole", 0))/groups + 64
+	}
 	for i := range count {
 		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
 		share.Trees = append(share.Trees, o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))

@@ -31,6 +31,8 @@ type Scheduler struct {
 	guess, mix          *mesh.Packing
 	guessed, improvised time.Time
 	opening             *Opening
+	whole *Opening
+	wholeAt time.Time
 	openedLarge         bool
 	opened              time.Time
 

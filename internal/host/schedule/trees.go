@@ -16,6 +16,7 @@ type Trees struct {
 	// Adders is empty, or says for each rank which sibling adds and forwards in place of the group's own
 	// host: so many places after that one among its site's hosts, counting round. 0 is none.
 	Adders []uint8
+	Due []uint8
 	Hash   uint32
 }
 
@@ -43,7 +44,10 @@ func (t *Trees) Append(b []byte) []byte {
 	if len(t.Adders) > 0 {
 		root |= hasAdders
 	}
-	return append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...)
+	if len(t.Due) > 0 {
+		root |= 0x40
+	}
+	return append(append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...), t.Due...)
 }
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
@@ -53,12 +57,16 @@ func ReadTrees(r *wire.Reader, ranks int) *Trees {
 	if root&hasAdders != 0 {
 		root, adders = root&^hasAdders, slices.Clone(r.Bytes(ranks))
 	}
+	var due []uint8
+	if root&0x40 != 0 {
+		root, due = root&^0x40, slices.Clone(r.Bytes(2*ranks))
+	}
 	r.Require(len(reduce) == ranks && len(spread) == ranks &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {
 		return nil
 	}
-	return Trees{Root: int(root), Reduce: reduce, Spread: spread}.WithAdders(adders)
+	return Trees{Root: int(root), Reduce: reduce, Spread: spread, Due: due}.WithAdders(adders)
 }
 
 // Children returns how many ranks send their sums to one, and how many are to get the result from it.

@@ -106,6 +106,9 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	}
 	a.treeless -= o.spec.work(sl.size)
 	sl.perHop = a.headStart(now, how)
+	if schedule.X("nodue", 0) > 1 {
+		sl.perHop = 100 * time.Millisecond
+	}
 	if o.spec.reduces() && t.Root != j.rank {
 		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}

@@ -310,7 +310,7 @@ func (c *calendar) fullness() float64 {
 }
 
 func (s *Scheduler) timetable(now time.Time, bytes float64) (all []*Trees) {
-	k := s.estimate(now)
+	k, t0 := s.estimate(now), time.Now()
 	c := newCalendar(newNetwork(s.Table(now), s.sites), int(X("slots", 32)), int(X("parts", 1024)), bytes)
 	busy := bytes / k.Rate
 	whole := busy + k.Latency.Seconds()
@@ -320,7 +320,7 @@ func (s *Scheduler) timetable(now time.Time, bytes float64) (all []*Trees) {
 		whole += 0.7 * busy * max(min(c.fullness()/X("full", 1)-1, 0.5), -0.5)
 	}
 	if X("log", 0) > 0 {
-		println("busy", int(busy*1e3), "whole", int(whole*1e3), "full", int(100*c.fullness()))
+		println("busy", int(busy*1e3), "whole", int(whole*1e3), "full", int(100*c.fullness()), "ms", time.Since(t0).Milliseconds())
 	}
 	slices.SortFunc(c.parts, func(a, b part) int {
 		if a.root != b.root {
@@ -339,6 +339,9 @@ func (s *Scheduler) timetable(now time.Time, bytes float64) (all []*Trees) {
 				parents[ph] = append(parents[ph], mesh.Site(t.parent[ph][v]))
 				due = append(due, uint8(min(float64(t.slot[ph][v])*c.span*100, 255)))
 			}
+		}
+		if X("nodue", 0) > 0 {
+			due = nil
 		}
 		all = append(all, Trees{Root: t.root, Reduce: parents[up], Spread: parents[down], Due: due}.WithAdders(nil))
 	}

@@ -111,15 +111,6 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		if schedule.X("log", 0) > 1 && j.turn%200 == 0 {
-			t := j.scheduler.Next(now, false)
-			up := 0
-			for r := range j.sites {
-				up = max(up, t.HopsUp(r))
-			}
-			println("latency", latency.Milliseconds(), "ahead", j.scheduler.Ahead(now).Milliseconds(), "up", up, "down", t.HopsDown(t.Root))
-		}
-		j.turn++
 		pace := a.partOfSite(now) * rate
 		c := a.column(now, a.waiting[0].name.Group)
 		if c.limited != 0 {

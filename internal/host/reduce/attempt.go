@@ -74,6 +74,7 @@ type Attempt struct {
 	offered    loads     // the same, of the next step's openings
 	surged     time.Time // when it first had more to assign than its first window
 	opened     bool      // and it may since use the whole
+	foreseen   bool      // see foresee
 	waiting    []*Op     // with slices that have no trees yet
 	unready    []*Op     // that some member may not have begun
 	ring       []int     // its order, once chosen
@@ -134,6 +135,7 @@ func (a *Attempt) Advance(now time.Time) {
 	a.followCapacity(now)
 	a.askSiblings(now)
 	a.assign(now)
+	a.foresee(now)
 	a.review(now)
 	a.sendBatches(now)
 }

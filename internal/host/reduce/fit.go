@@ -125,7 +125,7 @@ func (f *fitter) fit(t *schedule.Trees, bytes float64) *schedule.Trees {
 	if !f.starsUp {
 		reduce = f.relieve(t.Reduce, inward, bytes)
 	}
-	return schedule.TreesOf(t.Root, reduce, f.relieve(t.Spread, outward, bytes))
+	return t.WithParents(reduce, f.relieve(t.Spread, outward, bytes))
 }
 
 // due returns when the column would finish what it has been given, at its pace.

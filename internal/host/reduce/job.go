@@ -54,7 +54,8 @@ type Job struct {
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
-	mostGroups int                // that this host has had
+	forecast   forecast
+	mostGroups int // that this host has had
 
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go

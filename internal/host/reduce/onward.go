@@ -20,6 +20,8 @@ const (
 	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to the whole step, and all sites
 	// would turn to the one that the table shows free, so the toll is high. But a holder knows for itself when its own link is idle.
 	usualToll, idleToll = 0.6, 0.05
+	// In a calendar a link that is idle now is spoken for later, but the whole step is shorter than the usual toll.
+	timedToll = 0.15
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
 	// dearToll is added where the edge costs more money than the planned one, so that it is taken only round a link that has collapsed.
@@ -94,8 +96,11 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
 // So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
 func (j *Job) toll(sl *slice) float64 {
-	if sl.modes.spread != transport.Edge || sl.owner == j.rank || (sl.trees.Due != nil && schedule.X("div", 0) == 0) {
+	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
 		return math.Inf(1)
+	}
+	if sl.trees.Timed() {
+		return schedule.X("toll", timedToll)
 	}
 	return usualToll
 }

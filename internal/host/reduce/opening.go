@@ -61,7 +61,7 @@ func (o *Op) open(now time.Time) {
 		return
 	}
 	agreed, g := o.opening(), o.strand()
-	for ; o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && o.assigned < len(o.slices); o.assigned++ {
+	for ; o.takesOpening() && o.assigned < len(o.slices); o.assigned++ {
 		size := o.slices[o.assigned].size
 		at := g.covered + phased(o.name.Group, size)
 		if at >= agreed.Bytes {
@@ -75,6 +75,11 @@ func (o *Op) open(now time.Time) {
 		o.setTrees(now, o.assigned, t, j.plannedModes())
 		g.covered += size
 	}
+}
+
+// takesOpening reports whether the operation's slices can have an opening's trees.
+func (o *Op) takesOpening() bool {
+	return o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && !o.direct
 }
 
 // phased returns a part of whole that is spread evenly over groups. A group's share of an opening may be less than a slice.
@@ -124,19 +129,19 @@ func (o *Op) offerOpening(now time.Time) {
 	a, j := o.attempt, o.attempt.job
 	hosts := len(slices.MinFunc(j.placement.Hosts, func(x, y []mesh.Host) int { return len(x) - len(y) }))
 	whole, groups := j.scheduler.Opening(now, hosts, j.cfg.Reproducible, a.step < j.largeUntil), a.likelyGroups()
-	if b := schedule.X("whole", 0); b > 0 {
-		whole = j.scheduler.Whole(now, whole, b)
-	}
 	f := a.fitter(now, o.name.Group, &a.offered)
 	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
 	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
-	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees), 64)
-	if schedule.X("whole", 0) > 0 {
-		share.Bytes = int(schedule.X("whole", 0))/groups + 64
+	if bytes, trees := o.fromCalendar(now); trees != nil {
+		share.Bytes, share.Trees = min(bytes, math.MaxInt32), trees
+	} else {
+		count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
+		for i := range count {
+			share.Trees = append(share.Trees, whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count])
+		}
 	}
-	for i := range count {
-		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
-		share.Trees = append(share.Trees, o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))
+	for i, planned := range share.Trees {
+		share.Trees[i] = o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)

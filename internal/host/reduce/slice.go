@@ -101,14 +101,8 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	if how.spread == transport.Edge {
 		sl.expected = int(math.Ceil(unreadyWeight * float64(sl.expected)))
 	}
-	if t.Due != nil {
-		sl.priority = int64(a.begun.Sub(j.host.epoch)) + (sl.priority-int64(a.begun.Sub(j.host.epoch)))%1000000
-	}
 	a.treeless -= o.spec.work(sl.size)
 	sl.perHop = a.headStart(now, how)
-	if schedule.X("nodue", 0) > 1 {
-		sl.perHop = 100 * time.Millisecond
-	}
 	if o.spec.reduces() && t.Root != j.rank {
 		*a.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
@@ -290,11 +284,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 			if down.ranks.Len() > 1 {
 				o.toAdder(now, &down, rank)
 			}
-			yield := spreadLater - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			if sl.trees.Due != nil {
-				yield = dueOf(sl.trees, len(j.sites)+rank)
-			}
-			sent := a.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, yield))
+			sent := a.sendChunk(now, rank, down, out, sl.sendingDown(rank))
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				a.unheard += sent.work
@@ -312,14 +302,21 @@ func (o *Op) chunk(kind uint8, i int) Message {
 // sendingUp is sending for a rank's partial sum.
 func (sl *slice) sendingUp(rank int) transport.Message {
 	t := sl.trees
-	if t.Due != nil {
-		return sl.sending(sl.modes.reduce, dueOf(t, rank))
+	if t.Timed() {
+		due, _ := t.Due(rank)
+		return sl.sending(sl.modes.reduce, due)
 	}
 	return sl.sending(sl.modes.reduce, -sl.perHop*time.Duration(t.HopsUp(rank)-1+t.HopsDown(t.Root)))
 }
 
-func dueOf(t *schedule.Trees, i int) time.Duration {
-	return time.Duration(t.Due[i]) * 10 * time.Millisecond
+// sendingDown is sending for a result, to a rank.
+func (sl *slice) sendingDown(rank int) transport.Message {
+	t := sl.trees
+	if t.Timed() {
+		_, due := t.Due(rank)
+		return sl.sending(sl.modes.spread, due)
+	}
+	return sl.sending(sl.modes.spread, spreadLater-sl.perHop*time.Duration(t.HopsDown(rank)))
 }
 
 // sending says how to carry a chunk of the slice that yields to others for a time.

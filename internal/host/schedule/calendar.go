@@ -1,357 +1,158 @@
 package schedule
 
 import (
-	"math"
-	"os"
+	"cmp"
+	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// X is an experiment's setting.
-func X(name string, otherwise float64) float64 {
-	if v, ok := xs[name]; ok {
-		return v
-	}
-	return otherwise
-}
-
-var xs = func() map[string]float64 {
-	m := map[string]float64{}
-	for _, kv := range strings.Split(os.Getenv("BX"), ",") {
-		k, v, _ := strings.Cut(kv, "=")
-		m[k], _ = strconv.ParseFloat(v, 64)
-	}
-	return m
-}()
+// The plan's mix is for a step without ends. In one that takes the links no longer than a slice's own trip, there is nothing else:
+// a link is of use early only to a leaf's sum, and late only to a result that goes no further. So such a step gets a calendar.
+//
+// Its time is cut into slots, and its bytes into equal parts. Each part has trees, and a slot for each of their edges. A pipe's price
+// in a slot rises steeply with its use. Each part in turn takes the cheapest trees and slots that it can find (booking.go), and after
+// each pass the slots are shortened or lengthened until the fullest are just full. Chunks then queue in the order of their slots.
 
 const (
-	up = iota
-	down
+	slots = 20
+	// With fewer parts, one is more than a thin link's slot holds.
+	calendarParts = 256
+	// A draft makes firstPasses over its parts, or laterPasses if it begins from the last calendar.
+	firstPasses, laterPasses = 6, 2
+	// partsAtOnce takes about as long as a few slices' tasks.
+	partsAtOnce = 16
+	// A step that takes the links longer than longestCalendar is better served by plans that follow them.
+	longestCalendar = 400 * time.Millisecond
+	// The work grows as the square of the sites.
+	mostCalendarRanks = 16
+	// slotGap is what a chunk is taken to lose at each hop, besides the rest of its slot.
+	slotGap = 0.01
 )
 
-const mostSlots = 128
+// Calendar is the trees of a whole step. It is never modified.
+type Calendar struct {
+	parts []part
+	trees []*Trees // by part; like trees are together
+	trip  float64  // the seconds that it takes beyond the links' least
+	made  time.Time
+}
 
-var never = float32(1e30)
-
-// curve is a cost by slot.
-type curve []float32
-
-// part is some slices' trees, and the slot in which each edge is crossed.
+// part is some of a step's bytes. Its lists are by phase, and then by the rank that is an edge's child.
 type part struct {
 	root         int
-	parent, slot [2][mesh.MaxSites]uint8
+	parent, slot [phases][mostCalendarRanks]uint8
 }
 
-type calendar struct {
-	network
-	slots   int
-	span    float64 // of a slot
-	bytes   float64 // of a part
-	parts   []part
-	length  []int     // by edge, in slots
-	offsets [][]int   // by edge and pipe
-	each    []float32 // by pipe: the share of a slot that a part takes
-	used    []curve   // by pipe
-	price   []curve
-	cost    [2][]curve // by phase and parent*ranks+child, outward
-	// scratch
-	sub, via, outside [2][]curve
-	random            uint64
+// Draft is a calendar in the making. It shares nothing with its scheduler, so any one goroutine may work on it.
+type Draft struct {
+	booking
+	parts         []part
+	busy, trip    float64 // the links' least time for its bytes, and the rest
+	booked, turns int     // parts that are, and those to improve in all
+	turn          int
 }
 
-func curves(n, slots int) []curve {
-	all, flat := make([]curve, n), make(curve, n*(slots+1))
-	for i := range all {
-		all[i] = flat[i*(slots+1):][:slots+1]
-	}
-	return all
+// WantsCalendar reports whether a step of so many bytes on the links, in all of a site, is better with one.
+// Fewer slices than it has parts would be a poor sample of them. Only the planner weighs prices.
+func (s *Scheduler) WantsCalendar(now time.Time, bytes float64) bool {
+	_, priced := s.access.Table.Slowdown()
+	return len(s.sites) > 2 && len(s.sites) <= mostCalendarRanks && !priced && X("cal", 1) > 0 &&
+		bytes >= X("least", 1)*calendarParts*wire.ChunkSize && bytes <= s.estimate(now).Rate*X("longest", longestCalendar.Seconds())
 }
 
-func newCalendar(w network, slots, parts int, bytes float64) *calendar {
-	c := &calendar{network: w, slots: slots, bytes: bytes / float64(parts), parts: make([]part, parts)}
-	c.used, c.price, c.each = curves(len(w.pipes), slots), curves(len(w.pipes), slots), make([]float32, len(w.pipes))
-	for ph := range 2 {
-		c.cost[ph], c.sub[ph], c.via[ph], c.outside[ph] = curves(w.ranks*w.ranks, slots), curves(w.ranks, slots), curves(w.ranks, slots), curves(w.ranks, slots)
+// Draft begins a calendar for such a step, unless the last is recent. starsUp is as for Next.
+func (s *Scheduler) Draft(now time.Time, bytes float64, starsUp bool) *Draft {
+	if s.calendar != nil && now.Sub(s.calendar.made).Seconds() < X("life", openingLife.Seconds()) {
+		return nil
 	}
-	c.length, c.offsets = make([]int, len(w.edges)), make([][]int, len(w.edges))
-	for i := range c.parts {
-		c.parts[i].root = -1
+	k := s.estimate(now)
+	d := &Draft{booking: newBooking(newNetwork(s.Table(now), s.sites), bytes/calendarParts, starsUp),
+		parts: make([]part, calendarParts), busy: bytes / k.Rate, trip: k.Latency.Seconds(), turns: int(X("first", firstPasses)) * calendarParts}
+	d.random = rand.New(rand.NewPCG(uint64(now.UnixNano()), 0))
+	if last := s.calendar; last != nil {
+		d.booked, d.trip, d.turns = copy(d.parts, last.parts), last.trip, int(X("later", laterPasses))*calendarParts
 	}
-	return c
+	return d
 }
 
-func (c *calendar) edgeOf(ph, parent, child int) int {
-	if ph == up {
-		return child*c.ranks + parent
-	}
-	return parent*c.ranks + child
-}
+// Done reports whether the draft needs no more work.
+func (d *Draft) Done() bool { return d.turn >= d.turns }
 
-func (c *calendar) setSpan(span float64) {
-	c.span = span
-	for e := range c.edges {
-		delay := 0.0
-		c.offsets[e] = c.offsets[e][:0]
-		for _, p := range c.edges[e].pipes {
-			c.offsets[e] = append(c.offsets[e], int(delay/span))
-			delay += c.pipes[p].rtt.Seconds() / 2
-		}
-		c.length[e] = int((delay+X("hop", 0.02))/span) + 1
-	}
-	for p := range c.pipes {
-		c.each[p] = float32(c.pipes[p].seconds(c.bytes) / span)
-		clear(c.used[p])
-		for s := range c.slots {
-			c.add(p, s, 0)
+// Work improves a few parts.
+func (d *Draft) Work() {
+	if d.turn%calendarParts == 0 {
+		d.setSpan((d.busy + d.trip) / slots)
+		for i := range d.booked {
+			d.book(&d.parts[i], 1)
 		}
 	}
-	for i := range c.parts {
-		c.book(&c.parts[i], 1)
+	for range partsAtOnce {
+		d.rebook(d.turn % calendarParts)
+		d.turn++
+	}
+	if d.turn%calendarParts == 0 {
+		const gain, most = 0.7, 0.5
+		d.trip = max(d.trip+gain*d.busy*min(max(d.fullness()-1, -most), most), 0)
 	}
 }
 
-var steep = int(X("steep", 3))
-
-func (c *calendar) add(p, slot int, parts float32) {
-	c.used[p][slot] += parts * c.each[p]
-	u := min(c.used[p][slot]+c.each[p]/2, 20)
-	for range steep {
-		u *= u
+// rebook gives a part the better of its own trees and some others, each at its best. Only the others can have a new root.
+func (d *Draft) rebook(i int) {
+	p, cost := &d.parts[i], float32(never)
+	other := star(d.random.IntN(d.ranks))
+	if d.booked > 0 && d.random.IntN(2) == 0 {
+		other = d.parts[d.random.IntN(d.booked)]
 	}
-	c.price[p][slot] = u * c.each[p]
+	if i < d.booked {
+		d.book(p, -1)
+		cost = d.improve(p)
+	}
+	if d.improve(&other) < cost || i == d.booked {
+		*p = other
+	}
+	d.book(p, 1)
+	d.booked = max(d.booked, i+1)
 }
 
-func (c *calendar) book(t *part, sign float32) {
-	for ph := range 2 {
-		for v := 0; v < c.ranks && t.root >= 0; v++ {
-			if v != t.root {
-				e := c.edgeOf(ph, int(t.parent[ph][v]), v)
-				for i, p := range c.edges[e].pipes {
-					c.add(p, min(int(t.slot[ph][v])+c.offsets[e][i], c.slots-1), sign)
-				}
-			}
-		}
+func star(root int) part {
+	p := part{root: root}
+	for rank := range mostCalendarRanks {
+		p.parent[summing][rank], p.parent[spreading][rank] = uint8(root), uint8(root)
 	}
+	return p
 }
 
-// quote fills in the edges' costs.
-func (c *calendar) quote() {
-	for a := range c.ranks {
-		for b := range c.ranks {
-			e := a*c.ranks + b
-			if a == b {
-				continue
-			}
-			n := max(c.slots-c.length[e]+1, 0)
-			out, in := c.cost[down][e][:n], c.cost[up][b*c.ranks+a][:n]
-			c.cost[down][e], c.cost[up][b*c.ranks+a] = out, in
-			clear(out)
-			for i, p := range c.edges[e].pipes {
-				for s, price := range c.price[p][min(c.offsets[e][i], c.slots):][:n] {
-					out[s] += price
-				}
-			}
-			for s, cost := range out {
-				in[n-1-s] = cost
-			}
-		}
-	}
-}
-
-// gather works out sub and via for v's subtree, without skip's.
-func (c *calendar) gather(t *part, ph, v, skip int) {
-	sub := c.sub[ph][v]
-	clear(sub)
-	for k := range c.ranks {
-		if k == t.root || k == skip || int(t.parent[ph][k]) != v {
-			continue
-		}
-		c.gather(t, ph, k, skip)
-		cost, via, best := c.cost[ph][v*c.ranks+k], c.via[ph][k], never
-		below := c.sub[ph][k][c.slots+1-len(cost):]
-		for i := c.slots; i >= 0; i-- {
-			if i < len(cost) && cost[i]+below[i] < best {
-				best = cost[i] + below[i]
-			}
-			via[i] = best
-			sub[i] += best
-		}
-	}
-}
-
-// reparent gives v its best parent, and returns the part's cost. The other phase's sub must be up to date.
-func (c *calendar) reparent(t *part, ph, v int) float32 {
-	c.gather(t, ph, t.root, v)
-	c.gather(t, ph, v, -1)
-	for i := range c.slots + 1 {
-		c.outside[ph][t.root][i] = c.sub[1-ph][t.root][c.slots-i]
-	}
-	best, parent := 4*never, int(t.parent[ph][v])
-	var visit func(u int)
-	visit = func(u int) {
-		outside, sub, cost := c.outside[ph][u], c.sub[ph][u], c.cost[ph][u*c.ranks+v]
-		below, held := c.sub[ph][v][c.slots+1-len(cost):], never
-		for i := range cost {
-			if x := outside[i] + sub[i]; x < held {
-				held = x
-			}
-			if x := held + cost[i] + below[i]; x < best {
-				best, parent = x, u
-			}
-		}
-		for k := range c.ranks {
-			if k == t.root || k == v || int(t.parent[ph][k]) != u {
-				continue
-			}
-			cost, via, held := c.cost[ph][u*c.ranks+k], c.via[ph][k], never
-			next, d := c.outside[ph][k], c.slots+1-len(cost)
-			for i := range d {
-				next[i] = never
-			}
-			for i := range cost {
-				if x := outside[i] + sub[i] - via[i]; x < held && sub[i] < never {
-					held = x
-				}
-				next[i+d] = held + cost[i]
-			}
-			visit(k)
-		}
-	}
-	visit(t.root)
-	t.parent[ph][v] = uint8(parent)
-	return best
-}
-
-func (c *calendar) draw(n int) int {
-	c.random = c.random*6364136223846793005 + 1442695040888963407
-	return int(c.random >> 33 % uint64(n))
-}
-
-// improve gives each rank its best parents and the edges their best slots, and returns the cost.
-func (c *calendar) improve(t *part) float32 {
-	first := c.draw(2)
-	c.gather(t, 1-first, t.root, -1)
-	for _, ph := range [...]int{first, 1 - first} {
-		from := c.draw(c.ranks)
-		for i := range c.ranks {
-			if v := (from + i) % c.ranks; v != t.root {
-				c.reparent(t, ph, v)
-			}
-		}
-		c.gather(t, ph, t.root, -1)
-	}
-	best, at := float32(math.Inf(1)), 0
-	for i := range c.slots + 1 {
-		if x := c.sub[down][t.root][i] + c.sub[up][t.root][c.slots-i]; x < best {
-			best, at = x, i
-		}
-	}
-	c.place(t, down, t.root, at)
-	c.place(t, up, t.root, c.slots-at)
-	return best
-}
-
-func (c *calendar) place(t *part, ph, v, held int) {
-	for k := range c.ranks {
-		if k == t.root || int(t.parent[ph][k]) != v {
-			continue
-		}
-		via, n := c.via[ph][k], len(c.cost[ph][v*c.ranks+k])
-		i := min(held, max(n-1, 0))
-		for i+1 < n && via[i+1] == via[i] {
-			i++
-		}
-		t.slot[ph][k] = uint8(i)
-		if ph == up {
-			t.slot[ph][k] = uint8(max(n-1-i, 0))
-		}
-		c.place(t, ph, k, min(i+c.slots+1-n, c.slots))
-	}
-}
-
-func (c *calendar) pass() {
-	for i := range c.parts {
-		t := &c.parts[i]
-		c.book(t, -1)
-		c.quote()
-		cost := float32(math.Inf(1))
-		if t.root >= 0 {
-			cost = c.improve(t)
-		}
-		other := c.parts[c.draw(len(c.parts))]
-		if other.root < 0 || c.draw(2) == 0 {
-			other = part{root: c.draw(c.ranks)}
-			for v := range c.ranks {
-				other.parent[up][v], other.parent[down][v] = uint8(other.root), uint8(other.root)
-			}
-		}
-		if c.improve(&other) < cost {
-			*t = other
-		}
-		c.book(t, 1)
-	}
-}
-
-func (c *calendar) fullness() float64 {
-	var sum, weights float64
-	for p := range c.pipes {
-		for s, u := range c.used[p][:c.slots] {
-			if u > 0 {
-				w := float64(c.price[p][s] / c.each[p])
-				sum, weights = sum+w*float64(u), weights+w
-			}
-		}
-	}
-	return sum / weights
-}
-
-func (s *Scheduler) timetable(now time.Time, bytes float64) (all []*Trees) {
-	k, t0 := s.estimate(now), time.Now()
-	c := newCalendar(newNetwork(s.Table(now), s.sites), int(X("slots", 32)), int(X("parts", 1024)), bytes)
-	busy := bytes / k.Rate
-	whole := busy + k.Latency.Seconds()
-	for range int(X("passes", 8)) {
-		c.setSpan(whole / float64(c.slots))
-		c.pass()
-		whole += 0.7 * busy * max(min(c.fullness()/X("full", 1)-1, 0.5), -0.5)
-	}
-	if X("log", 0) > 0 {
-		println("busy", int(busy*1e3), "whole", int(whole*1e3), "full", int(100*c.fullness()), "ms", time.Since(t0).Milliseconds())
-	}
-	slices.SortFunc(c.parts, func(a, b part) int {
-		if a.root != b.root {
-			return a.root - b.root
-		}
-		if x := slices.Compare(a.parent[0][:], b.parent[0][:]); x != 0 {
-			return x
-		}
-		return slices.Compare(a.parent[1][:], b.parent[1][:])
+// Adopt takes a draft that is done.
+func (s *Scheduler) Adopt(now time.Time, d *Draft) {
+	slices.SortFunc(d.parts, func(a, b part) int {
+		return cmp.Or(a.root-b.root, slices.Compare(a.parent[summing][:], b.parent[summing][:]), slices.Compare(a.parent[spreading][:], b.parent[spreading][:]))
 	})
-	for _, t := range c.parts {
-		var parents [2][]mesh.Site
-		var due []uint8
-		for ph := range 2 {
-			for v := range c.ranks {
-				parents[ph] = append(parents[ph], mesh.Site(t.parent[ph][v]))
-				due = append(due, uint8(min(float64(t.slot[ph][v])*c.span*100, 255)))
+	c := &Calendar{parts: d.parts, trip: d.trip, made: now}
+	for _, p := range d.parts {
+		t := Trees{Root: p.root}
+		for rank := range d.ranks {
+			t.Reduce, t.Spread = append(t.Reduce, mesh.Site(p.parent[summing][rank])), append(t.Spread, mesh.Site(p.parent[spreading][rank]))
+			for _, slot := range p.slot {
+				t.due = append(t.due, uint8(min(float64(slot[rank])*d.span/dueUnit.Seconds(), 255)))
 			}
 		}
-		if X("nodue", 0) > 0 {
-			due = nil
-		}
-		all = append(all, Trees{Root: t.root, Reduce: parents[up], Spread: parents[down], Due: due}.WithAdders(nil))
+		c.trees = append(c.trees, t.WithAdders(nil))
 	}
-	return all
+	s.calendar = c
 }
 
-// Whole is an opening for so many bytes.
-func (s *Scheduler) Whole(now time.Time, o *Opening, bytes float64) *Opening {
-	if s.whole == nil || now.Sub(s.wholeAt) > 300*time.Millisecond {
-		s.whole, s.wholeAt = &Opening{Direct: o.Direct, Bytes: bounded(bytes), Trees: s.timetable(now, bytes)}, now
+// FromCalendar returns trees for so many slices, or fewer for runs of them, or nil if there is no calendar.
+// The soonest come first. Successive calls take its parts in turn.
+func (s *Scheduler) FromCalendar(count int) (trees []*Trees) {
+	const stride = 159 // prime to the parts, and near their number over the golden ratio
+	for i := 0; s.calendar != nil && i < min(count, calendarParts); i++ {
+		s.dealt = (s.dealt + stride) % calendarParts
+		trees = append(trees, s.calendar.trees[s.dealt])
 	}
-	return s.whole
+	slices.SortStableFunc(trees, func(a, b *Trees) int { return int(slices.Max(a.due)) - int(slices.Max(b.due)) })
+	return trees
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// openingParts is how many trees an opening has at most. At six sites they fit one packet.
+	// openingParts is how many trees an opening has at most, unless they are from a calendar. At six sites they fit one packet.
 	openingParts = 64
 	// openingLife is how long one is handed out for. It is a step old anyway when it is used.
 	openingLife = time.Second
@@ -43,7 +43,7 @@ func (o *Opening) Append(b []byte) []byte {
 // ReadOpening reads all that r has. It returns nil unless that is sound.
 func ReadOpening(r *wire.Reader, ranks int) *Opening {
 	o := &Opening{Direct: int(r.Number(math.MaxInt32)), Bytes: int(r.Number(math.MaxInt32))}
-	for r.Len() > 0 && len(o.Trees) < openingParts {
+	for r.Len() > 0 && len(o.Trees) < calendarParts {
 		o.Trees = append(o.Trees, ReadTrees(r, ranks))
 	}
 	if r.Err() != nil || len(o.Trees) == 0 {
@@ -111,11 +111,7 @@ func newTimetable(table mesh.Table, sites []mesh.Site) *timetable {
 
 // delay is that from one rank to another, on empty links.
 func (t *timetable) delay(from, to int) float64 {
-	delay := hopTime
-	for _, p := range t.edge(from, to).pipes {
-		delay += t.pipes[p].rtt.Seconds() / 2
-	}
-	return delay
+	return hopTime + t.flight(from, to)
 }
 
 // direct returns the most bytes that each site can send to each other in some time, at no more than a rate in all.

@@ -3,7 +3,7 @@
 // It deals slices to the controller's mix of trees (chooser.go), or with no live
 // controller to a mix of its own (improvise.go). Other operations have mixes of their own (rooted.go).
 // An edge of any of them may take detours (edges.go). It also orders rings (order.go),
-// and says how a step is to begin (opening.go).
+// and says how a step is to begin (opening.go), or for one of middling size how all of it is to go (calendar.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package schedule
@@ -31,10 +31,10 @@ type Scheduler struct {
 	guess, mix          *mesh.Packing
 	guessed, improvised time.Time
 	opening             *Opening
-	whole *Opening
-	wholeAt time.Time
 	openedLarge         bool
 	opened              time.Time
+	calendar            *Calendar // may be nil
+	dealt               int       // its last part that was
 
 	edges   []mesh.Route // as improvised
 	edgesAt time.Time

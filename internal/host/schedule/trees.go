@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,8 +17,25 @@ type Trees struct {
 	// Adders is empty, or says for each rank which sibling adds and forwards in place of the group's own
 	// host: so many places after that one among its site's hosts, counting round. 0 is none.
 	Adders []uint8
-	Due []uint8
-	Hash   uint32
+	// due is empty, or has for each rank and phase when the edge to its parent is to be crossed, in dueUnits from the step's start.
+	due  []uint8
+	Hash uint32
+}
+
+const dueUnit = 8 * time.Millisecond
+
+// Timed reports whether the trees are from a calendar.
+func (t *Trees) Timed() bool { return len(t.due) > 0 }
+
+// Due returns when, in a calendar, a rank's sum is to leave it and the result is to leave for it.
+func (t *Trees) Due(rank int) (sum, result time.Duration) {
+	return time.Duration(t.due[phases*rank+summing]) * dueUnit, time.Duration(t.due[phases*rank+spreading]) * dueUnit
+}
+
+// WithParents returns trees with the same root and times, and no adders. It keeps the lists.
+func (t Trees) WithParents(reduce, spread []mesh.Site) *Trees {
+	t.Reduce, t.Spread = reduce, spread
+	return t.WithAdders(nil)
 }
 
 func newTrees(root int, reduce, spread []mesh.Site) *Trees {
@@ -26,7 +44,7 @@ func newTrees(root int, reduce, spread []mesh.Site) *Trees {
 
 // WithAdders returns the same trees with other adders, and keeps the list.
 func (t Trees) WithAdders(adders []uint8) *Trees {
-	var room [3*mesh.MaxSites + 3]byte
+	var room [5*mesh.MaxSites + 3]byte
 	t.Adders = adders
 	t.Hash = uint32(xxh3.Hash(t.Append(room[:0])))
 	return &t
@@ -35,8 +53,8 @@ func (t Trees) WithAdders(adders []uint8) *Trees {
 // TreesOf keeps two lists of parents, each of which must span every rank from the root.
 func TreesOf(root int, reduce, spread []mesh.Site) *Trees { return newTrees(root, reduce, spread) }
 
-// hasAdders is set in the byte of the root, if they follow the parents.
-const hasAdders = 0x80
+// These are set in the byte of the root, if such lists follow the parents.
+const hasAdders, hasDue = 0x80, 0x40
 
 // Append encodes t for ReadTrees.
 func (t *Trees) Append(b []byte) []byte {
@@ -44,29 +62,28 @@ func (t *Trees) Append(b []byte) []byte {
 	if len(t.Adders) > 0 {
 		root |= hasAdders
 	}
-	if len(t.Due) > 0 {
-		root |= 0x40
+	if t.Timed() {
+		root |= hasDue
 	}
-	return append(append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...), t.Due...)
+	return append(append(wire.AppendSites(wire.AppendSites(append(b, root), t.Reduce), t.Spread), t.Adders...), t.due...)
 }
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
 func ReadTrees(r *wire.Reader, ranks int) *Trees {
 	root, reduce, spread := mesh.Site(r.U8()), r.Sites(), r.Sites()
-	var adders []uint8
+	var adders, due []uint8
 	if root&hasAdders != 0 {
 		root, adders = root&^hasAdders, slices.Clone(r.Bytes(ranks))
 	}
-	var due []uint8
-	if root&0x40 != 0 {
-		root, due = root&^0x40, slices.Clone(r.Bytes(2*ranks))
+	if root&hasDue != 0 {
+		root, due = root&^hasDue, slices.Clone(r.Bytes(phases*ranks))
 	}
 	r.Require(len(reduce) == ranks && len(spread) == ranks &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {
 		return nil
 	}
-	return Trees{Root: int(root), Reduce: reduce, Spread: spread, Due: due}.WithAdders(adders)
+	return Trees{Root: int(root), Reduce: reduce, Spread: spread, due: due}.WithAdders(adders)
 }
 
 // Children returns how many ranks send their sums to one, and how many are to get the result from it.

@@ -16,7 +16,6 @@ import (
 	"github.com/braid-net/braid/internal/control/controller"
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -131,7 +130,7 @@ func (s *script) joinBulk(without ...mesh.Site) *bulkJob {
 	s.expect(codecErr == nil && typeErr == nil, "%v", errors.Join(codecErr, typeErr))
 	for _, p := range b.hosts {
 		p.run(func() {
-			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: hosts, Codec: b.codec, SliceSize: int(schedule.X("slice", 0)) << 10})
+			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: hosts, Codec: b.codec})
 			s.expect(err == nil, "%v", err)
 			b.cores = append(b.cores, core)
 		})

@@ -140,7 +140,8 @@ func (a *Attempt) wantsAdders(now time.Time, group uint32) bool {
 	if m := &j.host.meter; a.asking.sure.IsZero() || m.capacity == 0 || m.capacity > retellRoom*m.measured || a.atTail() {
 		a.asking.sure = now
 	}
-	return now.Sub(a.asking.sure) >= askEvery && !a.column(now, group).leafBound
+	lent := s.own.rooms != (rooms{}) && j.host.meter.capacity > 0 // leaders go on naming those, who may have become slow themselves
+	return (lent || now.Sub(a.asking.sure) >= askEvery) && !a.column(now, group).leafBound
 }
 
 // relaysFull reports whether most of the site's have met their limits.

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -100,7 +99,7 @@ func (j *Job) toll(sl *slice) float64 {
 		return math.Inf(1)
 	}
 	if sl.trees.Timed() {
-		return schedule.X("toll", timedToll)
+		return timedToll
 	}
 	return usualToll
 }

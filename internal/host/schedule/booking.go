@@ -33,7 +33,6 @@ type booking struct {
 
 	span   float64   // the seconds of a slot
 	length []int     // by edge: the slots from a chunk's leaving until it can go on
-	early  []int     // by rank: the slots before the end at which its results are due
 	each   []float32 // by pipe: the share of a slot that a part takes
 	used   []curve   // by pipe
 	price  []curve   // by pipe: of one more part
@@ -44,53 +43,43 @@ type booking struct {
 }
 
 func newBooking(w network, bytes float64, starsUp bool) booking {
-	return booking{network: w, bytes: bytes, starsUp: starsUp, length: make([]int, len(w.edges)), early: make([]int, w.ranks),
+	return booking{network: w, bytes: bytes, starsUp: starsUp, length: make([]int, len(w.edges)),
 		each: make([]float32, len(w.pipes)), used: make([]curve, len(w.pipes)), price: make([]curve, len(w.pipes))}
 }
 
-// setSpan empties the slots, and gives them a new length.
+// setSpan empties the slots, and gives them a new length in seconds: that given, or the least in which some star fits.
 func (b *booking) setSpan(span float64) {
-	b.span = span
-	for i, e := range b.edges {
-		takes := X("hop", slotGap)
-		for _, p := range e.pipes {
-			takes += b.pipes[p].rtt.Seconds()/2 + b.pipes[p].seconds(wire.ChunkSize)
+	for b.span = span; ; b.span *= 1.05 {
+		for i, e := range b.edges {
+			takes := slotGap
+			for _, p := range e.pipes {
+				takes += b.pipes[p].rtt.Seconds()/2 + b.pipes[p].seconds(wire.ChunkSize)
+			}
+			b.length[i] = int(min(takes/b.span, slots)) + 1
 		}
-		b.length[i] = int(min(takes/span, slots)) + 1
+		if b.starFits() {
+			break
+		}
 	}
 	for p := range b.pipes {
-		b.each[p], b.used[p] = float32(b.pipes[p].seconds(b.bytes)/span), curve{}
+		b.each[p], b.used[p] = float32(b.pipes[p].seconds(b.bytes)/b.span), curve{}
 		for slot := range slots {
 			b.use(p, slot, 0)
 		}
 	}
-	votes := b.voteTimes()
-	for rank, takes := range votes {
-		b.early[rank] = int(min(X("early", 1)*math.Round((takes-slices.Min(votes))/span), slots/4))
-	}
 }
 
-// voteTimes returns for each rank how long its vote takes to reach every site by way of a majority. Where that is long, results must come sooner.
-func (w *network) voteTimes() []float64 {
-	times, ways := make([]float64, w.ranks), make([]float64, w.ranks)
-	for voter := range w.ranks {
-		for learner := range w.ranks {
-			for by := range ways {
-				ways[by] = w.flight(voter, by) + w.flight(by, learner)
-			}
-			slices.Sort(ways)
-			times[voter] = max(times[voter], ways[w.ranks/2])
+func (b *booking) starFits() bool {
+	for root := range b.ranks {
+		var in, out int
+		for rank := range b.ranks {
+			in, out = max(in, b.length[rank*b.ranks+root]), max(out, b.length[root*b.ranks+rank])
+		}
+		if in+out <= slots {
+			return true
 		}
 	}
-	return times
-}
-
-// flight returns the delay from one rank to another, in seconds.
-func (w *network) flight(from, to int) (seconds float64) {
-	for _, p := range w.edge(from, to).pipes {
-		seconds += w.pipes[p].rtt.Seconds() / 2
-	}
-	return seconds
+	return false
 }
 
 // use adds parts to a pipe's slot. Its price is then as the eighth power of its use.
@@ -170,9 +159,6 @@ func (p *part) isChild(phase, rank, parent int) bool {
 func (b *booking) gather(p *part, phase, rank, without int) {
 	below := &b.below[phase][rank]
 	*below = curve{}
-	for i := slots - b.early[rank] + 1; i <= slots && phase == spreading; i++ {
-		below[i] = never
-	}
 	for child := range b.ranks {
 		if child == without || !p.isChild(phase, child, rank) {
 			continue

@@ -25,6 +25,8 @@ const (
 	firstPasses, laterPasses = 6, 2
 	// partsAtOnce takes about as long as a few slices' tasks.
 	partsAtOnce = 16
+	// Fewer slices would be a poor sample of the parts.
+	leastCalendar = calendarParts / 2 * wire.ChunkSize
 	// A step that takes the links longer than longestCalendar is better served by plans that follow them.
 	longestCalendar = 400 * time.Millisecond
 	// The work grows as the square of the sites.
@@ -33,8 +35,8 @@ const (
 	slotGap = 0.01
 )
 
-// Calendar is the trees of a whole step. It is never modified.
-type Calendar struct {
+// calendar is the trees of a whole step. It is never modified.
+type calendar struct {
 	parts []part
 	trees []*Trees // by part; like trees are together
 	trip  float64  // the seconds that it takes beyond the links' least
@@ -57,24 +59,24 @@ type Draft struct {
 }
 
 // WantsCalendar reports whether a step of so many bytes on the links, in all of a site, is better with one.
-// Fewer slices than it has parts would be a poor sample of them. Only the planner weighs prices.
+// Only the planner weighs prices.
 func (s *Scheduler) WantsCalendar(now time.Time, bytes float64) bool {
 	_, priced := s.access.Table.Slowdown()
-	return len(s.sites) > 2 && len(s.sites) <= mostCalendarRanks && !priced && X("cal", 1) > 0 &&
-		bytes >= X("least", 1)*calendarParts*wire.ChunkSize && bytes <= s.estimate(now).Rate*X("longest", longestCalendar.Seconds())
+	return len(s.sites) > 2 && len(s.sites) <= mostCalendarRanks && !priced &&
+		bytes >= leastCalendar && bytes <= s.estimate(now).Rate*longestCalendar.Seconds()
 }
 
 // Draft begins a calendar for such a step, unless the last is recent. starsUp is as for Next.
 func (s *Scheduler) Draft(now time.Time, bytes float64, starsUp bool) *Draft {
-	if s.calendar != nil && now.Sub(s.calendar.made).Seconds() < X("life", openingLife.Seconds()) {
+	if s.calendar != nil && now.Sub(s.calendar.made) < openingLife {
 		return nil
 	}
 	k := s.estimate(now)
 	d := &Draft{booking: newBooking(newNetwork(s.Table(now), s.sites), bytes/calendarParts, starsUp),
-		parts: make([]part, calendarParts), busy: bytes / k.Rate, trip: k.Latency.Seconds(), turns: int(X("first", firstPasses)) * calendarParts}
+		parts: make([]part, calendarParts), busy: bytes / k.Rate, trip: k.Latency.Seconds(), turns: firstPasses * calendarParts}
 	d.random = rand.New(rand.NewPCG(uint64(now.UnixNano()), 0))
 	if last := s.calendar; last != nil {
-		d.booked, d.trip, d.turns = copy(d.parts, last.parts), last.trip, int(X("later", laterPasses))*calendarParts
+		d.booked, d.trip, d.turns = copy(d.parts, last.parts), last.trip, laterPasses*calendarParts
 	}
 	return d
 }
@@ -96,7 +98,7 @@ func (d *Draft) Work() {
 	}
 	if d.turn%calendarParts == 0 {
 		const gain, most = 0.7, 0.5
-		d.trip = max(d.trip+gain*d.busy*min(max(d.fullness()-1, -most), most), 0)
+		d.trip = max(d.span*slots-d.busy+gain*d.busy*min(max(d.fullness()-1, -most), most), 0)
 	}
 }
 
@@ -131,7 +133,7 @@ func (s *Scheduler) Adopt(now time.Time, d *Draft) {
 	slices.SortFunc(d.parts, func(a, b part) int {
 		return cmp.Or(a.root-b.root, slices.Compare(a.parent[summing][:], b.parent[summing][:]), slices.Compare(a.parent[spreading][:], b.parent[spreading][:]))
 	})
-	c := &Calendar{parts: d.parts, trip: d.trip, made: now}
+	c := &calendar{parts: d.parts, trip: d.trip, made: now}
 	for _, p := range d.parts {
 		t := Trees{Root: p.root}
 		for rank := range d.ranks {

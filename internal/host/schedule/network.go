@@ -109,3 +109,11 @@ func (w *network) priceOf(t *Trees) (price float64) {
 func (p *pipe) seconds(bytes float64) float64 {
 	return math.Min(bytes/cmp.Or(p.capacity, mesh.AssumedCapacity), time.Hour.Seconds())
 }
+
+// flight returns the delay from one rank to another, in seconds.
+func (w *network) flight(from, to int) (seconds float64) {
+	for _, p := range w.edge(from, to).pipes {
+		seconds += w.pipes[p].rtt.Seconds() / 2
+	}
+	return seconds
+}

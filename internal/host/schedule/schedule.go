@@ -33,7 +33,7 @@ type Scheduler struct {
 	opening             *Opening
 	openedLarge         bool
 	opened              time.Time
-	calendar            *Calendar // may be nil
+	calendar            *calendar // may be nil
 	dealt               int       // its last part that was
 
 	edges   []mesh.Route // as improvised

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -72,13 +73,14 @@ type Attempt struct {
 
 	// At a leader.
 	loads      loads
-	offered    loads     // the same, of the next step's openings
-	surged     time.Time // when it first had more to assign than its first window
-	opened     bool      // and it may since use the whole
-	foreseen   bool      // see foresee
-	waiting    []*Op     // with slices that have no trees yet
-	unready    []*Op     // that some member may not have begun
-	ring       []int     // its order, once chosen
+	offered    loads           // the same, of the next step's openings
+	surged     time.Time       // when it first had more to assign than its first window
+	opened     bool            // and it may since use the whole
+	draft      *schedule.Draft // that its tasks are working on; may be nil
+	foreseen   bool            // see foresee
+	waiting    []*Op           // with slices that have no trees yet
+	unready    []*Op           // that some member may not have begun
+	ring       []int           // its order, once chosen
 	unassigned int
 	unwindowed int // bytes of slices that have had trees with no regard to the links' pace
 	unheard    int // work that its own results say nothing of, until its chunks are acknowledged
@@ -179,6 +181,10 @@ func (a *Attempt) Stop() {
 	a.waiting, a.unreviewed, a.earlyReviews, a.handing = nil, nil, nil, handing{}
 	a.lease.End()
 	a.job.host.tasks.dropEnded()
+	if a.draft != nil {
+		a.draft.Shelve()
+		a.draft = nil
+	}
 	for out := range a.unacked { // in any order
 		a.job.host.sender.Cancel(&out.Message)
 		out.release()

@@ -19,7 +19,7 @@ type forecast struct {
 
 // expects returns about how many bytes each site's step will put on the links.
 func (j *Job) expects() float64 {
-	return float64(j.travelling(j.forecast.bytes)) * float64(len(j.placement.Dealt[0]))
+	return float64(j.travelling(j.forecast.bytes)) / j.listedPart()
 }
 
 // foresee notes a leader's step once that is sealed, and begins a calendar for the next like it.
@@ -44,19 +44,21 @@ func (a *Attempt) foresee(now time.Time) {
 	}
 	j.forecast = f
 	if j.scheduler.WantsCalendar(now, j.expects()) {
-		if d := j.scheduler.Draft(now, j.expects(), j.cfg.Reproducible); d != nil {
-			last.draft(d)
+		if a.draft = j.scheduler.Draft(now, j.expects(), j.cfg.Reproducible); a.draft != nil {
+			last.draft()
 		}
 	}
 }
 
 // draft has a little more of a calendar made, after the step's own tasks.
-func (o *Op) draft(d *schedule.Draft) {
+func (o *Op) draft() {
+	d := o.attempt.draft
 	o.newTask(func(*Task, *codec.Worker) { d.Work() }, func(_ *Task, now time.Time) {
 		if d.Done() {
-			o.attempt.job.scheduler.Adopt(now, d)
+			d.Adopt(now)
+			o.attempt.draft = nil
 		} else {
-			o.draft(d)
+			o.draft()
 		}
 	}).queue()
 }

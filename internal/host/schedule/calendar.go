@@ -23,14 +23,16 @@ const (
 	calendarParts = 256
 	// A draft makes firstPasses over its parts, or laterPasses if it begins from the last calendar.
 	firstPasses, laterPasses = 6, 2
-	// partsAtOnce takes about as long as a few slices' tasks.
-	partsAtOnce = 16
+	// partsAtOnce takes about as long as a few slices' tasks, among six sites.
+	partsAtOnce = 4
 	// Fewer slices would be a poor sample of the parts.
 	leastCalendar = calendarParts / 2 * wire.ChunkSize
 	// A step that takes the links longer than longestCalendar is better served by plans that follow them.
 	longestCalendar = 400 * time.Millisecond
 	// The work grows as the square of the sites.
 	mostCalendarRanks = 16
+	// So does the time for which a calendar is kept, which holds drafts to about a fiftieth of a processor.
+	lifePerPair = 25 * time.Millisecond
 	// slotGap is what a chunk is taken to lose at each hop, besides the rest of its slot.
 	slotGap = 0.01
 )
@@ -49,9 +51,10 @@ type part struct {
 	parent, slot [phases][mostCalendarRanks]uint8
 }
 
-// Draft is a calendar in the making. It shares nothing with its scheduler, so any one goroutine may work on it.
+// Draft is a calendar in the making. Work and Done touch nothing else, so any one goroutine may call them.
 type Draft struct {
 	booking
+	scheduler     *Scheduler
 	parts         []part
 	busy, trip    float64 // the links' least time for its bytes, and the rest
 	booked, turns int     // parts that are, and those to improve in all
@@ -66,13 +69,17 @@ func (s *Scheduler) WantsCalendar(now time.Time, bytes float64) bool {
 		bytes >= leastCalendar && bytes <= s.estimate(now).Rate*longestCalendar.Seconds()
 }
 
-// Draft begins a calendar for such a step, unless the last is recent. starsUp is as for Next.
+// Draft begins a calendar for such a step, or goes on with one that was shelved. It returns nil if the last is recent. starsUp is as for Next.
 func (s *Scheduler) Draft(now time.Time, bytes float64, starsUp bool) *Draft {
-	if s.calendar != nil && now.Sub(s.calendar.made) < openingLife {
+	if d := s.shelved; d != nil {
+		s.shelved = nil
+		return d
+	}
+	if n := time.Duration(len(s.sites)); s.calendar != nil && now.Sub(s.calendar.made) < n*n*lifePerPair {
 		return nil
 	}
 	k := s.estimate(now)
-	d := &Draft{booking: newBooking(newNetwork(s.Table(now), s.sites), bytes/calendarParts, starsUp),
+	d := &Draft{scheduler: s, booking: newBooking(newNetwork(s.Table(now), s.sites), bytes/calendarParts, starsUp),
 		parts: make([]part, calendarParts), busy: bytes / k.Rate, trip: k.Latency.Seconds(), turns: firstPasses * calendarParts}
 	d.random = rand.New(rand.NewPCG(uint64(now.UnixNano()), 0))
 	if last := s.calendar; last != nil {
@@ -98,7 +105,7 @@ func (d *Draft) Work() {
 	}
 	if d.turn%calendarParts == 0 {
 		const gain, most = 0.7, 0.5
-		d.trip = max(d.span*slots-d.busy+gain*d.busy*min(max(d.fullness()-1, -most), most), 0)
+		d.trip = max(d.span*slots-d.busy+gain*max(d.busy, d.span*slots/3)*min(max(d.fullness()-1, -most), most), 0)
 	}
 }
 
@@ -128,8 +135,11 @@ func star(root int) part {
 	return p
 }
 
-// Adopt takes a draft that is done.
-func (s *Scheduler) Adopt(now time.Time, d *Draft) {
+// Shelve keeps a draft for the next step.
+func (d *Draft) Shelve() { d.scheduler.shelved = d }
+
+// Adopt makes a draft that is done its scheduler's calendar.
+func (d *Draft) Adopt(now time.Time) {
 	slices.SortFunc(d.parts, func(a, b part) int {
 		return cmp.Or(a.root-b.root, slices.Compare(a.parent[summing][:], b.parent[summing][:]), slices.Compare(a.parent[spreading][:], b.parent[spreading][:]))
 	})
@@ -144,7 +154,7 @@ func (s *Scheduler) Adopt(now time.Time, d *Draft) {
 		}
 		c.trees = append(c.trees, t.WithAdders(nil))
 	}
-	s.calendar = c
+	d.scheduler.calendar = c
 }
 
 // FromCalendar returns trees for so many slices, or fewer for runs of them, or nil if there is no calendar.

@@ -34,7 +34,8 @@ type Scheduler struct {
 	openedLarge         bool
 	opened              time.Time
 	calendar            *calendar // may be nil
-	dealt               int       // its last part that was
+	shelved             *Draft    // likewise
+	dealt               int       // the calendar's last part that was
 
 	edges   []mesh.Route // as improvised
 	edgesAt time.Time

@@ -14,13 +14,20 @@ import (
 
 // drafted returns a scheduler that has a calendar for a step that takes the links a tenth of a second.
 func drafted(table mesh.Table, sites mesh.SiteSet, starsUp bool) (*Scheduler, *Draft) {
-	s, now := New(&access.Client{Table: table}, sites.Sites(), true), time.Unix(1e9, 0)
+	s := New(&access.Client{Table: table}, sites.Sites(), true)
+	return s, draftAt(s, time.Unix(1e9, 0), starsUp)
+}
+
+// draftAt is interrupted once, as by the end of a step.
+func draftAt(s *Scheduler, now time.Time, starsUp bool) *Draft {
 	d := s.Draft(now, s.estimate(now).Rate/10, starsUp)
-	for !d.Done() {
+	d.Work()
+	d.Shelve()
+	for d = s.Draft(now, 0, starsUp); !d.Done(); {
 		d.Work()
 	}
 	d.Adopt(now)
-	return s, d
+	return d
 }
 
 func TestACalendarCanBeReadWhateverTheTableSays(t *testing.T) {
@@ -48,7 +55,9 @@ func TestACalendarCanBeReadWhateverTheTableSays(t *testing.T) {
 func TestACalendarKeepsToItsLinksAndSendsNothingBeforeItHasCome(t *testing.T) {
 	table := evenTable(6, 100e6)
 	table[0].Links[1].Capacity, table[2].Links[3].RTT, table[4].Uplink.In = 10e6, 300*time.Millisecond, 300e6
-	s, d := drafted(table, mesh.Below(6), false)
+	s, _ := drafted(table, mesh.Below(6), false)
+	draftAt(s, time.Unix(2e9, 0), false) // with no plan, the first begins from a poor guess
+	d := draftAt(s, time.Unix(3e9, 0), false)
 	whole, bytes := d.span*slots, map[[2]int]float64{}
 	for _, trees := range s.FromCalendar(calendarParts) {
 		for rank := range 6 {

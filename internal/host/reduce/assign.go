@@ -258,6 +258,10 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
+			if x := schedule.X("end", 0); x > 0 && a.takes(a.treeless).Seconds() < x {
+				j.scheduler.Now(now, x, cfg.Reproducible)
+				return o.nameAdders(f, f.fit(j.scheduler.FromCalendar(1)[0], float64(sl.size)), float64(sl.size))
+			}
 			return o.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():

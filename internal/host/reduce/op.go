@@ -129,6 +129,7 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return o.takeAssignment(now, m)
 	}
 	o.attempt.job.host.meter.in.add(now, len(m.Body))
+	o.xarrive(now, m)
 	return o.takeChunk(now, m)
 }
 
@@ -152,6 +153,7 @@ func (o *Op) recordResult(now time.Time, i int, hash xxh3.Uint128) {
 	}
 	a.missing -= o.standsFor(len(result))
 	a.job.chunks++
+	o.xlast(now, i)
 	o.missing--
 	if o.missing > 0 {
 		return

@@ -25,6 +25,7 @@ type Scheduler struct {
 	sites     []mesh.Site    // by rank
 	set       mesh.SiteSet
 	multipath bool
+	ledger ledger
 	chooser   chooser
 	rooted    map[Flow]*rootedMix
 

@@ -113,6 +113,9 @@ func (a *Attempt) assign(now time.Time) {
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
+		if k := schedule.X("lock", 0); k > 0 {
+			pace *= min(max(math.Pow(a.partOfSite(now)/j.listedPart(), k), 0.6), schedule.X("most", 1.5))
+		}
 		c := a.column(now, a.waiting[0].name.Group)
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
@@ -126,6 +129,21 @@ func (a *Attempt) assign(now time.Time) {
 				}
 				return
 			}())
+			for h, t := range a.loads.split {
+				fmt.Printf("      split %d %v bytes %.1f %.1f offer %v\n", j.host.sender.Self().ID, h, t.bytes/1e6, func() (r []float64) {
+					for _, x := range t.shares {
+						r = append(r, x[0]/1e6, x[1]/1e6)
+					}
+					return
+				}(), func() (s string) {
+					if o := j.siblings.offers[h]; o != nil {
+						for _, r := range o.rooms {
+							s += fmt.Sprintf(" %.1f/%v", r.rate/1e6, r.limited)
+						}
+					}
+					return
+				}())
+			}
 		}
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {

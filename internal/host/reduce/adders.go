@@ -17,7 +17,6 @@ type lenders struct {
 	member mesh.Host
 	rates  [1 + mostAdders]float64
 	works  [1 + mostAdders]float64 // a sibling's own, for each byte of the member's
-	wait float64
 	spare  float64                 // of the siblings' rates
 }
 
@@ -27,9 +26,6 @@ func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lende
 	o, limited := j.siblings.offers[l.member], c.limited.Has(mesh.Site(rank))
 	if rank == 0 {
 		o = &j.siblings.own
-	}
-	if schedule.X("noadd", 0) > 0 {
-		return l, false
 	}
 	if o == nil || j.rank != 0 || o.member.work == 0 || now.Sub(o.heard) >= capacityLife || !(o.busy || (limited && !c.leafBound)) {
 		return l, false
@@ -42,7 +38,6 @@ func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lende
 		l.rates[0] = max(l.rates[0], c.slowest)
 	}
 	pace := l.rates[0]
-	l.wait = c.waits[rank]
 	if c.limited != 0 {
 		pace = min(c.linkPace, c.slowest)
 	}
@@ -52,7 +47,7 @@ func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lende
 			rate = max(rate, l.rates[0])
 		}
 		// The mean host passes a slice 2(n-1)/n times. It has longer than the pace says, since a member's results come most of a trip after its inputs leave.
-		if spare := rate - 2*(n-1)/n*work*headroom*pace; spare > 0 && (schedule.X("skip", 0) == 0 || j.host.access.Table.Lag(j.sibling(group, rank, uint8(i+1))).Wait == 0) {
+		if spare := rate - 2*(n-1)/n*work*headroom*pace; spare > 0 {
 			l.rates[i+1], l.works[i+1], l.spare = rate, work, l.spare+spare
 		}
 	}
@@ -143,7 +138,7 @@ func (t *tally) give(l *lenders, p part, bytes, pace, sitePasses float64) (adder
 		t.shares[place][inward] += float64(more[inward]) * bytes
 		t.shares[place][outward] += float64(more[outward]) * bytes
 	}
-	if soonest := (finish(0, p.alone) + l.wait) / headroom; p.alone != asLeaf && soonest > t.bytes/pace {
+	if soonest := finish(0, p.alone) / headroom; p.alone != asLeaf && soonest > t.bytes/pace {
 		for place := 1; place <= mostAdders; place++ {
 			if l.rates[place] > 0 && finish(place, p.adder) < soonest {
 				adder, soonest = uint8(place), finish(place, p.adder)

@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -113,38 +112,11 @@ func (a *Attempt) assign(now time.Time) {
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
 		pace := a.partOfSite(now) * rate
-		if k := schedule.X("lock", 0); k > 0 {
-			pace *= min(max(math.Pow(a.partOfSite(now)/j.listedPart(), k), 0.6), schedule.X("most", 1.5))
-		}
 		c := a.column(now, a.waiting[0].name.Group)
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))
 		}
 		onLinks := pace * (2*latency + lookahead + j.scheduler.Ahead(now)).Seconds() * a.slowStart(now, c.pace < c.linkPace, latency)
-		if schedule.X("log", 0) > 1 && now.Sub(a.logged) > 200*time.Millisecond {
-			a.logged = now
-			fmt.Printf("   lead %d t %.1f missing %.1f unassigned %.1f part %.2f rate %.1f window %.2f limited %08b pace %.1f link %.1f straggles %v rates %.1f\n", j.host.sender.Self().ID, now.Sub(a.begun).Seconds(), float64(a.missing)/1e6, float64(a.unassigned)/1e6, a.partOfSite(now), rate/1e6, onLinks/1e6, c.limited, c.pace/1e6, c.linkPace/1e6, c.straggles, func() (r []float64) {
-				for _, x := range c.rates[:len(j.sites)] {
-					r = append(r, x/1e6)
-				}
-				return
-			}())
-			for h, t := range a.loads.split {
-				fmt.Printf("      split %d %v bytes %.1f %.1f offer %v\n", j.host.sender.Self().ID, h, t.bytes/1e6, func() (r []float64) {
-					for _, x := range t.shares {
-						r = append(r, x[0]/1e6, x[1]/1e6)
-					}
-					return
-				}(), func() (s string) {
-					if o := j.siblings.offers[h]; o != nil {
-						for _, r := range o.rooms {
-							s += fmt.Sprintf(" %.1f/%v", r.rate/1e6, r.limited)
-						}
-					}
-					return
-				}())
-			}
-		}
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + a.overtake(now) - (a.missing + a.unheard - a.unassigned); free < a.unassigned {
 			room = free
@@ -192,12 +164,6 @@ func (a *Attempt) slowStart(now time.Time, hostsBind bool, latency time.Duration
 		a.surged = now
 	}
 	since := now.Sub(a.surged)
-	if !a.opened && schedule.X("log", 0) > 0 && (a.allTried(o.name.Group) || since >= latency+lookahead) {
-		println("opened step", a.step, "since", since.Milliseconds(), "latency", latency.Milliseconds(), a.allTried(o.name.Group), hostsBind)
-	}
-	if schedule.X("noslow", 0) > 0 {
-		return 1
-	}
 	a.opened = a.opened || a.allTried(o.name.Group) || since >= latency+lookahead
 	if a.opened && (!hostsBind || since >= openTime) {
 		return 1
@@ -292,13 +258,6 @@ func (o *Op) treesFor(now time.Time) (choose func(*slice) *schedule.Trees, how m
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		f := a.fitter(now, o.name.Group, &a.loads)
 		return func(sl *slice) *schedule.Trees {
-			if x := schedule.X("ledger", 0); x > 0 && a.takes(a.treeless).Seconds() < x {
-				return o.nameAdders(f, f.fit(j.scheduler.Booked(now, float64(j.travelling(sl.size))/j.listedPart(), a.takes(a.treeless).Seconds() < 0.3), float64(sl.size)), float64(sl.size))
-			}
-			if x := schedule.X("end", 0); x > 0 && a.takes(a.treeless).Seconds() < x {
-				j.scheduler.Now(now, x, cfg.Reproducible)
-				return o.nameAdders(f, f.fit(j.scheduler.FromCalendar(1)[0], float64(sl.size)), float64(sl.size))
-			}
 			return o.nameAdders(f, f.fit(j.scheduler.Next(now, cfg.Reproducible), float64(sl.size)), float64(sl.size))
 		}, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():

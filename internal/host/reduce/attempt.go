@@ -77,7 +77,6 @@ type Attempt struct {
 	surged     time.Time       // when it first had more to assign than its first window
 	opened     bool            // and it may since use the whole
 	draft      *schedule.Draft // that its tasks are working on; may be nil
-	logged time.Time
 	foreseen   bool            // see foresee
 	waiting    []*Op           // with slices that have no trees yet
 	unready    []*Op           // that some member may not have begun

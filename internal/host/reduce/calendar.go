@@ -67,12 +67,6 @@ func (o *Op) draft() {
 func (o *Op) fromCalendar(now time.Time) (bytes int, trees []*schedule.Trees) {
 	j := o.attempt.job
 	bytes = j.forecast.groups[o.name.Group]
-	if x := schedule.X("open", 0); x > 0 && o.attempt.step < j.largeUntil {
-		j.scheduler.Now(now, x, j.cfg.Reproducible)
-		rate, _ := j.scheduler.Pace(now)
-		bytes = int(rate * x / float64(o.attempt.likelyGroups(o.name.Group)) / j.shrinkage.ratio())
-		return bytes, j.scheduler.FromCalendar(bytes/j.cfg.SliceSize + 1)
-	}
 	if bytes == 0 || o.attempt.step >= j.forecast.until || !j.scheduler.WantsCalendar(now, j.expects()) {
 		return 0, nil
 	}

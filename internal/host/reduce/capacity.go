@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -175,7 +174,6 @@ type column struct {
 
 	// These are known only if some rank is limited.
 	rates     [mesh.MaxSites]float64 // by rank; a guess for those that are not
-	waits [mesh.MaxSites]float64
 	share     float64                // of the links
 	linkPace  float64                // at which the hosts could all-reduce on that, if they had no limits
 	pace      float64                // and with theirs
@@ -216,12 +214,6 @@ func (a *Attempt) column(now time.Time, group uint32) column {
 	together := all / float64(2*(n-1))
 	c.pace = min(c.linkPace, c.slowest, together)
 	c.straggles = c.slowest < min(c.linkPace, together)
-	if m := schedule.X("room", 0); m > 0 && !c.straggles && together*headroom > c.linkPace {
-		for _, rank := range c.limited.Sites() {
-			c.waits[rank] = schedule.X("wait", 0) * j.host.access.Table.Lag(j.placement.Host(group, int(rank))).Wait.Seconds()
-			c.rates[rank] = max(c.rates[rank]*m, c.pace)
-		}
-	}
 	for rank := range n {
 		if c.straggles && c.limited.Has(mesh.Site(rank)) {
 			c.rates[rank] = max(c.rates[rank]*headroom, c.slowest)

@@ -133,7 +133,7 @@ func (f *fitter) due() float64 { return f.bytes / f.pace }
 
 // hostFinish returns when a host would have passed its load one way, and some bytes more.
 func (f *fitter) hostFinish(rank, way int, more float64) float64 {
-	return (f.byRank[rank][way] + more)/f.rates[rank] + f.waits[rank]
+	return (f.byRank[rank][way] + more) / f.rates[rank]
 }
 
 // linkFinish is hostFinish for the column's share of a link, and of the uplinks at its ends. It is infinite if there is no link.

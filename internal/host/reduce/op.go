@@ -129,7 +129,6 @@ func (o *Op) Deliver(now time.Time, m Message) transport.Verdict {
 		return o.takeAssignment(now, m)
 	}
 	o.attempt.job.host.meter.in.add(now, len(m.Body))
-	o.xarrive(now, m)
 	return o.takeChunk(now, m)
 }
 
@@ -153,7 +152,6 @@ func (o *Op) recordResult(now time.Time, i int, hash xxh3.Uint128) {
 	}
 	a.missing -= o.standsFor(len(result))
 	a.job.chunks++
-	o.xlast(now, i)
 	o.missing--
 	if o.missing > 0 {
 		return

@@ -33,7 +33,6 @@ type outgoing struct {
 	head    [headSize + codec.MaxHead]byte
 	size    int  // of its chunk
 	work    int  // that it counts for in the step's unheard
-	x *xev
 	handed  bool // it is an input for an adder: see handing.go
 }
 
@@ -81,10 +80,6 @@ func (a *Attempt) sendChunk(now time.Time, rank int, m Message, p *parcel, how t
 	}
 	m.Body = p.Payload
 	out := a.sendWith(now, rank, m, p.Head(), how)
-	if tracing {
-		out.x = &xev{from: a.job.rank, to: rank, result: m.Kind == kindResult, queued: a.xt(now)}
-		xlog[xkey{m.Name, int(m.slice)}] = append(xlog[xkey{m.Name, int(m.slice)}], out.x)
-	}
 	out.held = p.held
 	if p.held != nil {
 		p.held.borrowers++
@@ -108,9 +103,6 @@ func (out *outgoing) Sending(now time.Time) {
 	if a := out.attempt; out.Class != wire.Control {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		a.now = now
-		if out.x != nil {
-			out.x.sent = a.xt(now)
-		}
 		out.Urgent = a.atTail()
 		a.job.chunks++
 		a.firstSent = cmp.Or(a.firstSent, now)

@@ -101,11 +101,6 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	if how.spread == transport.Edge {
 		sl.expected = int(math.Ceil(unreadyWeight * float64(sl.expected)))
 	}
-	if t.Timed() && now.Sub(a.begun) < 200*time.Millisecond {
-		sl.priority -= int64(schedule.X("ahead", 1) * 1e9)
-	} else if t.Timed() {
-		sl.priority += int64(schedule.X("behind", 0) * 1e9)
-	}
 	a.treeless -= o.spec.work(sl.size)
 	sl.perHop = a.headStart(now, how)
 	if o.spec.reduces() && t.Root != j.rank {

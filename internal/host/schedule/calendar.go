@@ -168,18 +168,3 @@ func (s *Scheduler) FromCalendar(count int) (trees []*Trees) {
 	slices.SortStableFunc(trees, func(a, b *Trees) int { return int(slices.Max(a.due)) - int(slices.Max(b.due)) })
 	return trees
 }
-
-// Now is for an experiment.
-func (s *Scheduler) Now(now time.Time, seconds float64, starsUp bool) {
-	if s.calendar != nil && now.Sub(s.calendar.made) < 500*time.Millisecond {
-		return
-	}
-	if s.calendar != nil {
-		s.calendar.made = time.Time{}
-	}
-	d := s.Draft(now, s.estimate(now).Rate*seconds, starsUp)
-	for !d.Done() {
-		d.Work()
-	}
-	d.Adopt(now)
-}

@@ -25,7 +25,6 @@ type Scheduler struct {
 	sites     []mesh.Site    // by rank
 	set       mesh.SiteSet
 	multipath bool
-	ledger ledger
 	chooser   chooser
 	rooted    map[Flow]*rootedMix
 

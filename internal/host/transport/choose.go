@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -204,7 +203,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	}
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
-		margin = time.Duration(schedule.X("em", 0.04)*1e9)
+		margin = edgeMargin
 	}
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
@@ -212,7 +211,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
 			continue
 		}
-		if choosy && p.Capacity < r.Shortest.Capacity && p.Backlog.Seconds() >= schedule.X("free", 0) { // it would take more of a narrower link's time than it saved
+		if choosy && p.Capacity < r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
 			continue
 		}
 		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {

@@ -3,8 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -21,7 +19,6 @@ const accountTick = 5 * time.Millisecond
 type reading struct {
 	capacity, carried []float64 // by link
 	sent              mesh.Sent
-	text string
 }
 
 // account says where the links' time went, in the steps of all a study's worlds.
@@ -45,53 +42,6 @@ func (a *account) watch(s *script) (stop func(results time.Duration)) {
 		}
 		for _, p := range s.live(relayRole) {
 			r.sent.Add(p.relay.core.Stats().Link)
-		}
-		if os.Getenv("ONE") == "1" && len(totals)%20 == 0 {
-			var a, b, c string
-			digit := func(x float64) string { return string("0123456789#ABCDEFGHIJKLMNOP"[min(max(int(x+0.5), 0), 26)]) }
-			for from, links := range s.links {
-				lead := s.relayAt[from][0].process
-				row := lead.relay.core.Table(lead.now())[from]
-				for to, l := range links {
-					if from == to {
-						continue
-					}
-					if len(totals) > 0 {
-						i := from*len(links) + to
-						a += digit(10 * (r.carried[i] - totals[len(totals)-20].carried[i]) / l.capacity / 0.1)
-					}
-					b += digit(10 * row.Links[to].Capacity / l.capacity / 0.95)
-					c += digit(10 * float64(row.Work.To[to].Total()) / l.capacity)
-				}
-				a, b, c = a+" ", b+" ", c+" "
-			}
-			fmt.Printf("%4.1f use %s| belief %s| backlog %s\n", float64(len(totals))*0.005, a, b, c)
-		}
-		if os.Getenv("ONE") == "2" && len(totals)%20 == 0 && len(totals) > 0 {
-			digit := func(x float64) string { return string("0123456789#ABCDEFGHIJKLMNOP"[min(max(int(x+0.5), 0), 26)]) }
-			var a, b, c, d, e string
-			for i := range r.carried {
-				a += digit(10 * (r.carried[i] - totals[len(totals)-20].carried[i]) / max(r.capacity[i], 1) / 20)
-			}
-			lead := s.relayAt[0][0].process
-			table := lead.relay.core.Table(lead.now())
-			for i, row := range table {
-				up := s.links[i][i].uplink.capacity
-				b += digit(10 * row.Uplink.Out / up / 0.95)
-				c += digit(10 * row.Uplink.In / up / 0.95)
-				var out, in float64
-				for k := range table {
-					out, in = out+float64(row.Work.To[k].Total()), in+float64(table[k].Work.To[i].Total())
-				}
-				d, e = d+digit(10*out/up), e+digit(10*in/up)
-			}
-			if site, err := strconv.Atoi(os.Getenv("SITE")); err == nil {
-				for to, l := range table[site].Links {
-					e += fmt.Sprintf(" %.1f/%.1f:%dk", l.Capacity/1e6, s.links[site][to].capacity/1e6, table[site].Work.To[to].Total()/1000)
-				}
-				e += fmt.Sprint(" ", table[site].Loads, table[site].Work.Lags)
-			}
-			fmt.Printf("%4.1f use %s | belief %s %s | backlog %s %s\n", float64(len(totals))*0.005, a, b, c, d, e)
 		}
 		if totals = append(totals, r); !stopped {
 			s.after(accountTick, read)

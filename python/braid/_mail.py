@@ -3,16 +3,20 @@
 A stream begins with the names of both mailboxes, and carries nothing more until the receiver has said that it reads it. When the agent
 at either end is being restarted, the sender ends the stream between two messages, waits until the receiver has read that end, and dials again.
 So no message is in an agent that stops.
+
+For the same reason a receiver always reads. If too much waits for its receives, it asks the sender to pause: see _Origin.has_room.
 """
 
 from __future__ import annotations
 
+import itertools
 import math
 import socket
 import struct
 import threading
 import time
 import uuid
+from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Callable
@@ -21,7 +25,7 @@ import numpy as np
 
 from ._arrays import Bytes
 from ._connection import LOOK_EVERY, Connection, T
-from ._threads import Changes, Worker, uninterrupted
+from ._threads import Changes, Worker, in_background, uninterrupted
 from .errors import AgentError, BraidError
 
 _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
@@ -31,7 +35,10 @@ _BEGIN, _END = -1, -2
 _PROBE_EVERY = 2.0  # seconds
 _UNANSWERED = 5.0  # seconds for which a dial has waited, before it is put down to a rank that is known to have gone
 _NAME = 32  # bytes
-_READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
+_READING, _UNKNOWN, _MOVING, _FULL = b"r", b"u", b"m", b"f"  # all that a receiver says
+_ROOM = 64 << 20  # bytes of one sender's messages that may wait for their receives
+_UPKEEP = 512  # bytes that a waiting message takes besides its own
+_DOUBLING = 3.0  # seconds
 
 
 @dataclass(eq=False)
@@ -45,13 +52,13 @@ class Delivery:
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
     done: bool = False
     error: Exception | None = None
+    number: int = 0  # receives are served in this order
 
 
 @dataclass(eq=False)
 class _Message:
-    group: int
-    sender: int
-    tag: int
+    number: int  # in the order of arrival
+    origin: _Origin
     data: Bytes
 
 
@@ -63,6 +70,7 @@ class _Route:
     writer: Worker
     stream: socket.socket | None = None
     dialled: int = 0
+    paused: socket.socket | None = None  # the stream, while its receiver has no room; _watch() sets it
     broken: Exception | None = None  # it is then not dialled again, or a message could overtake one that was lost
 
 
@@ -73,12 +81,18 @@ class _Origin:
     senders: set[tuple[int, int]] = field(default_factory=set)  # groups and ranks
     ended: int = 0  # how many of its streams have, in good order
     gone: bool = False
+    held: int = 0  # bytes of its messages that wait for their receives
+    since: float = 0.0  # when one of them was last taken, or the first came
+
+    def has_room(self, slack: int) -> bool:
+        """A receiver that takes none may be waiting for the sender, in ways that Braid cannot see. So the room grows until it does."""
+        return self.held <= _ROOM + slack or math.log2((self.held - slack) / _ROOM) <= (time.monotonic() - self.since) / _DOUBLING
 
 
 class Mailbox:
     """One process's messages, in all its groups. Those with the same group, sender and tag are received in the order sent.
 
-    A message is kept in memory until it is received, so a send never waits for its receive.
+    A message is kept in memory until it is received. A send waits only while its receiver holds too many, and never for good.
     """
 
     def __init__(self, timeout: float, agent: str | None = None) -> None:
@@ -92,11 +106,14 @@ class Mailbox:
         self._sends: set[Delivery] = set()  # that are not done
         self._origins: dict[bytes, _Origin] = {}
         self._dials: dict[object, tuple[str, float]] = {}  # that are under way: to which address, and since when
-        self._closed = False
-        self._lock = threading.Lock()  # for the next eight, and to give a route its stream
+        self._waited_for: set[Delivery] = set()  # by some thread, now
+        self._closing = self._closed = False
+        self._numbers = itertools.count()
+        self._lock = threading.Lock()  # for the next eight, for what origins hold, and to give a route its stream
         self.abandoned: set[tuple[int, str, int]] = set()  # the groups, addresses and tags of sends that have timed out
-        self._arrived: list[_Message] = []
-        self._awaited: list[Delivery] = []
+        # Both are by group and tag, and then by sender, and keep nothing that is empty.
+        self._arrived: dict[tuple[int, int], dict[int | None, deque[_Message]]] = {}
+        self._awaited: dict[tuple[int, int], dict[int | None, deque[Delivery]]] = {}
         self._gone: set[tuple[int, int]] = set()  # groups and senders
         self._strangers: set[str] = set()  # the addresses that _await_first_stream is watching
         self._reading: dict[socket.socket, bytes] = {}  # with the name of the origin
@@ -121,10 +138,13 @@ class Mailbox:
     @uninterrupted
     def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "") -> Delivery:
         """With the peer's ``address``, it fails even if that peer goes before its first message."""
-        delivery = Delivery(group, peer, tag, address, take)
         with self._lock:
-            self._awaited.append(delivery)
-            self._match()
+            delivery = Delivery(group, peer, tag, address, take, number=next(self._numbers))
+            self._awaited.setdefault((group, tag), {}).setdefault(peer, deque()).append(delivery)
+            if senders := [sender for sender in self._arrived.get((group, tag), {}) if peer in (None, sender)]:
+                self._match(group, tag, min(senders, key=lambda sender: self._arrived[group, tag][sender][0].number))
+            else:
+                self._fail_if_gone([delivery])
             if address and address not in self._strangers and address[:_NAME].encode() not in self._origins:
                 self._strangers.add(address)
                 threading.Thread(target=self._await_first_stream, args=[address], name="braid-probe", daemon=True).start()
@@ -135,6 +155,17 @@ class Mailbox:
 
         A dial is never refused if the peer's agent has ended too. Then only the caller can know that it has gone.
         """
+        try:
+            self._waited_for.add(delivery)
+            if not delivery.done:
+                self.changes.announce()
+                self._await_end(delivery, timeout, who_has_gone)
+        finally:
+            self._waited_for.discard(delivery)
+        if delivery.error is not None:
+            raise delivery.error
+
+    def _await_end(self, delivery: Delivery, timeout: float, who_has_gone: Callable[[], str]) -> None:
         end = time.monotonic() + timeout
         while not self.changes.wait(lambda: delivery.done, min(end - time.monotonic(), _PROBE_EVERY)):
             peer, now = "any rank" if delivery.peer is None else f"rank {delivery.peer}", time.monotonic()
@@ -145,19 +176,18 @@ class Mailbox:
             elif unanswered and (who := who_has_gone()):
                 self._sends.discard(delivery)
                 self._give_up(delivery, f"{peer} cannot be reached, and {who}")
-        if delivery.error is not None:
-            raise delivery.error
 
     def withdraw_all(self, group: int) -> None:
         """Once it returns, none of the receives that the group has started will write."""
         with self._lock:
-            for delivery in [delivery for delivery in self._awaited if delivery.group == group]:
-                self._awaited.remove(delivery)
-                self._finish(delivery, BraidError("the group was closed before this message came"))
+            for delivery in self._all_awaited():
+                if delivery.group == group:
+                    self._withdraw(delivery, "the group was closed before this message came")
 
     def close(self, timeout: float) -> None:
         """Wait that long to hand the agent all that is being sent, or for its receivers to have it if that agent is stopping."""
-        routes = list(self._routes.values())
+        routes, self._closing = list(self._routes.values()), True
+        self.changes.announce()
         self.changes.wait(lambda: not self._sends and not (self._moving and any(route.stream for route in routes)), timeout)
         self._closed = True
         self.changes.announce()
@@ -170,12 +200,15 @@ class Mailbox:
     @uninterrupted
     def _give_up(self, delivery: Delivery, why: str) -> None:
         with self._lock:
-            if delivery in self._awaited:
-                self._awaited.remove(delivery)
             if not delivery.done:
                 if delivery in self._sends:
                     self.abandoned.add((delivery.group, delivery.address, delivery.tag))
-                self._finish(delivery, BraidError(why))
+                self._withdraw(delivery, why)
+
+    def _withdraw(self, delivery: Delivery, why: str) -> None:
+        if delivery.take:
+            _remove(self._awaited, (delivery.group, delivery.tag), delivery.peer, delivery)
+        self._finish(delivery, BraidError(why))
 
     def _finish(self, delivery: Delivery, error: Exception | None = None) -> None:
         delivery.error = delivery.error or error
@@ -185,6 +218,7 @@ class Mailbox:
     # Sending.
 
     def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes) -> None:
+        self.changes.wait(lambda: route.paused is None or route.paused is not route.stream or self._moving or self._closing)
         self._put(route, _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
         self._sends.discard(delivery)
         self._finish(delivery, route.broken and BraidError(f"cannot send to rank {delivery.peer}: {route.broken}"))
@@ -237,9 +271,17 @@ class Mailbox:
             del self._dials[dial]
 
     def _watch(self, route: _Route, stream: socket.socket) -> None:
-        with suppress(OSError):
-            if stream.recv(1) == _MOVING:
-                route.writer.submit(self._renew, route, stream)
+        word = _READING
+        while word in (_READING, _FULL):
+            try:
+                word = stream.recv(1)
+            except OSError:
+                word = b""
+            if route.stream is stream:
+                route.paused = stream if word == _FULL else None
+                self.changes.announce()
+        if word == _MOVING:
+            route.writer.submit(self._renew, route, stream)
 
     def _renew(self, route: _Route, stream: socket.socket) -> None:
         """End a stream, and dial the next at once: only that would tell the receiver of this process's end."""
@@ -283,7 +325,7 @@ class Mailbox:
             self._moving, routes = True, list(self._routes.values())
             for stream in self._reading:
                 with suppress(OSError):
-                    stream.send(_MOVING, socket.MSG_NOSIGNAL)
+                    stream.send(_MOVING, socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
             for route in routes:
                 if own := route.stream:
                     route.writer.submit(self._renew, route, own)
@@ -335,7 +377,7 @@ class Mailbox:
                 address = _read_exactly(stream, length).tobytes().decode()
                 origin = self._origins.setdefault(names[_NAME:], _Origin())
                 self.changes.wait(lambda: origin.ended == number or origin.gone or self._closed, self._timeout)
-                self._read_messages(stream, origin, number)
+                self._read_messages(stream, origin, number, address)
             finally:
                 with self._lock:
                     del self._reading[stream]
@@ -356,12 +398,12 @@ class Mailbox:
             self.changes.wait(lambda: self._closed or name in self._origins, _PROBE_EVERY)
             gone = not self._closed and name not in self._origins and self.has_gone(address)
             with self._lock:
-                awaited = {(d.group, d.peer) for d in self._awaited if d.address == address}
+                awaited = {(d.group, d.peer) for d in self._all_awaited() if d.address == address}
                 if self._closed or name in self._origins or not awaited:
                     return self._strangers.remove(address)
                 if gone:
                     self._gone |= awaited
-                    self._match()
+                    self._fail_if_gone(self._all_awaited())
 
     def has_gone(self, address: str) -> bool:
         """Whether a mailbox has, and all that it sent has been read."""
@@ -375,7 +417,17 @@ class Mailbox:
             return name not in list(self._reading.values())
         return False
 
-    def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
+    def _read_messages(self, stream: socket.socket, origin: _Origin, number: int, address: str) -> None:
+        def may_send(slack: int = 0) -> bool:
+            return origin.has_room(slack) or self._closed or any(d.address in ("", address) and not d.done for d in self._waited_for.copy())
+
+        def pause_sender() -> None:
+            stream.send(_FULL, socket.MSG_NOSIGNAL)
+            while not self.changes.wait(may_send, LOOK_EVERY):
+                pass
+            stream.send(_READING, socket.MSG_NOSIGNAL)
+
+        pause = None
         with suppress(OSError, EOFError):
             while origin.ended == number and not origin.gone:
                 group, sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
@@ -383,39 +435,54 @@ class Mailbox:
                     origin.ended += 1
                     return
                 origin.senders.add((group, sender))
-                message = _Message(group, sender, tag, _read_exactly(stream, size))
+                data = _read_exactly(stream, size)
                 with self._lock:
-                    self._arrived.append(message)
-                    self._match()
+                    self._arrived.setdefault((group, tag), {}).setdefault(sender, deque()).append(_Message(next(self._numbers), origin, data))
+                    origin.since = origin.since if origin.held else time.monotonic()
+                    origin.held += size + _UPKEEP
+                    self._match(group, tag, sender)
+                if not may_send(_ROOM // 8) and (pause is None or pause.done()):
+                    pause = in_background(pause_sender)
         self._mourn(origin)
 
     def _mourn(self, origin: _Origin) -> None:
         with self._lock:
             origin.gone = True
             self._gone |= origin.senders
-            self._match()
+            self._fail_if_gone(self._all_awaited())
 
-    def _match(self) -> None:
-        """End every receive that can be ended. It needs the lock."""
-        for delivery in list(self._awaited):
-            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag))
-            message = next((m for m in tagged if delivery.peer in (None, m.sender)), None)
-            if message is not None:
-                self._arrived.remove(message)
-                self._awaited.remove(delivery)
-                self._hand_over(message, delivery)
-            elif (delivery.group, delivery.peer) in self._gone or self._origins.get(delivery.address[:_NAME].encode(), _Origin()).gone:
-                self._awaited.remove(delivery)
-                self._finish(delivery, BraidError(f"rank {delivery.peer} has gone without sending tag {delivery.tag}"))
+    # These need the lock.
 
-    def _hand_over(self, message: _Message, delivery: Delivery) -> None:
-        delivery.peer = message.sender
-        try:
-            delivery.take(message.data)
-        except Exception as error:
-            self._finish(delivery, error)
-        else:
+    def _all_awaited(self) -> list[Delivery]:
+        return [delivery for by_peer in self._awaited.values() for queue in by_peer.values() for delivery in queue]
+
+    def _fail_if_gone(self, awaited: list[Delivery]) -> None:
+        for delivery in awaited:
+            if (delivery.group, delivery.peer) in self._gone or self._origins.get(delivery.address[:_NAME].encode(), _Origin()).gone:
+                self._withdraw(delivery, f"rank {delivery.peer} has gone without sending tag {delivery.tag}")
+
+    def _match(self, group: int, tag: int, sender: int | None) -> None:
+        """Give the sender's first message to the first receive that it suits, if there is one."""
+        awaited = self._awaited.get((group, tag), {})
+        if firsts := [awaited[peer][0] for peer in (sender, None) if peer in awaited]:
+            delivery, message = min(firsts, key=lambda first: first.number), self._arrived[group, tag][sender][0]
+            _remove(self._awaited, (group, tag), delivery.peer, delivery)
+            _remove(self._arrived, (group, tag), sender, message)
+            message.origin.held -= message.data.size + _UPKEEP
+            delivery.peer, message.origin.since = sender, time.monotonic()
+            try:
+                delivery.take(message.data)
+            except Exception as error:
+                delivery.error = error
             self._finish(delivery)
+
+
+def _remove(queues: dict[tuple[int, int], dict[int | None, deque[T]]], key: tuple[int, int], sender: int | None, item: T) -> None:
+    queues[key][sender].remove(item)
+    if not queues[key][sender]:
+        del queues[key][sender]
+    if not queues[key]:
+        del queues[key]
 
 
 def _open(connection: Connection, kind: str, **fields: object) -> socket.socket:

@@ -53,7 +53,7 @@ def run_rank():
         before = torch.cuda.memory_reserved()
         loss.backward()
         taken.append(torch.cuda.max_memory_reserved() - before)
-    pinned = sum(_staging._pinned.values())
+    pinned = sum(unpin.peek()[0].nbytes for unpin in _staging.pins.values())
     began = time.monotonic()
     for weight in network.weights:
         digest(weight)

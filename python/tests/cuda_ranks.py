@@ -91,7 +91,7 @@ dist.all_reduce(torch.zeros(LARGE, device="cuda"))  # a kernel's first launch, a
 dist.all_reduce(torch.zeros(LARGE, device="cuda").add_(1))
 torch.cuda._sleep(1)
 is_direct = os.environ["SITE_SIZE"] == "1" or os.environ.get("BRAID_SITE_REDUCE") != "threads"
-assert bool(_staging._pinned) == is_direct, "a GPU copies to shared memory, unless Gloo comes in between"
+assert bool(_staging.pins) == is_direct, "a GPU copies to shared memory, unless Gloo comes in between"
 waits_for_the_callers_stream()
 overlaps_later_kernels()
 keeps_its_memory_from_the_callers_kernels()

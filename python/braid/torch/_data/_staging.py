@@ -18,12 +18,12 @@ import numpy as np
 import torch
 
 from ... import _memory
+from ..._arena import pins
 from ..._arrays import Bytes
 
 Tensor = torch.Tensor
 
 _PORTABLE = 1  # cudaHostRegisterPortable: the pages are pinned for every GPU
-_pinned: dict[int, int] = {}  # bytes, by address
 
 
 def local(tensor: Any) -> Tensor:
@@ -68,18 +68,18 @@ def shaped_like(data: Bytes, tensor: Tensor) -> Tensor:
 
 
 def _pin(data: Bytes) -> None:
-    """Pin the whole segment that the bytes lie in, for as long as it lasts."""
+    """Pin the whole segment that the bytes lie in, until it ends or gives back pages."""
     if not data.size:
         return
     segment = data.base if isinstance(data.base, np.ndarray) else data
     address = segment.ctypes.data
-    if address in _pinned:
+    if address in pins:
         return
     failure = int(torch.cuda.cudart().cudaHostRegister(address, segment.nbytes, _PORTABLE))
     if failure:
         raise MemoryError(f"cannot pin {segment.nbytes} bytes (CUDA error {failure}): free memory, or raise ulimit -l")
-    _pinned[address] = segment.nbytes
-    weakref.finalize(segment, _unpin, address).atexit = False
+    pins[address] = unpin = weakref.finalize(segment, _unpin, address)
+    unpin.atexit = False
 
 
 def host_copy_of(tensor: Tensor) -> Tensor:
@@ -93,7 +93,7 @@ def host_copy_of(tensor: Tensor) -> Tensor:
 
 
 def _unpin(address: int) -> None:
-    del _pinned[address]
+    del pins[address]
     torch.cuda.cudart().cudaHostUnregister(address)
 
 

@@ -11,6 +11,7 @@ from __future__ import annotations
 import functools
 import math
 import os
+import sys
 import threading
 import time
 from concurrent.futures import Future
@@ -20,6 +21,8 @@ from typing import Any, Callable, ParamSpec, TypeVar
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+_PROMPT_SWITCH = 0.0002  # seconds. See journal/client-costs.md
 
 
 class Changes:
@@ -89,6 +92,34 @@ class Worker:
         for task in iter(self._tasks.get, None):
             task()
             del task  # or an idle thread would keep its last task's tensors alive
+
+
+class _Haste:
+    """A step passes from thread to thread about a hundred times. Beside a Python thread that computes, each
+    waits for the interpreter's switch interval, which is 5 ms. So that is short while any step is open."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._owners: set[int] = set()
+        self._usual = self._short = 0.0
+
+    def want(self, owner: object, wanted: bool) -> None:
+        with self._lock:
+            if (present := sys.getswitchinterval()) != self._short or not self._owners:  # the script may set its own at any time
+                self._usual = present
+            (self._owners.add if wanted else self._owners.discard)(id(owner))
+            # Python rounds down to microseconds.
+            sys.setswitchinterval((min(self._usual, _PROMPT_SWITCH) if self._owners else self._usual) + 5e-7)
+            self._short = sys.getswitchinterval()
+
+    def forget(self) -> None:
+        self._lock = threading.RLock()
+        self._owners = {id(self)}
+        self.want(self, False)
+
+
+haste = _Haste()
+os.register_at_fork(after_in_child=haste.forget)
 
 
 def in_background(call: Callable[[], T]) -> Future[T]:

@@ -17,7 +17,7 @@ from ._arrays import Array, Bytes, Reduction, Tree, as_array, bytes_of, flatten,
 from ._connection import VERSION, Connection, Request, milliseconds
 from ._lasting import LastingConnection
 from ._settings import switch
-from ._threads import uninterrupted
+from ._threads import haste, uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
 from .step import GRACE, MARKS, Handle, Step, pieces
@@ -244,6 +244,7 @@ class Job:
         if self._step is not None:
             raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
         self._step = Step(self, borrow)
+        haste.want(self, True)
         return self._step
 
     def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Tree:
@@ -395,6 +396,7 @@ class Job:
         atexit.unregister(self._exit)
         self._connection.close()
         self._renew_memory()
+        haste.want(self, False)
 
     def __enter__(self) -> Job:
         return self
@@ -473,4 +475,5 @@ class Job:
             self._results, self._committed = self._committed, self._results
         self._inputs.reset()
         self._results.reset()
+        haste.want(self, False)
         self._step = None

@@ -102,6 +102,19 @@ with braid.join("dlpack", hosts={"east": [0], "west": [0], "north": [0]}) as job
 """
 
 
+def test_threads_take_short_turns_only_while_a_step_is_open(team):
+    jobs, usual = team.join(), sys.getswitchinterval()
+    steps = [job.step() for job in jobs]
+    assert sys.getswitchinterval() < usual / 10
+    each(braid.Step.commit, steps)
+    assert sys.getswitchinterval() == usual
+    jobs[0].step()
+    sys.setswitchinterval(0.25)
+    jobs[0].close()
+    chosen, _ = sys.getswitchinterval(), sys.setswitchinterval(usual)
+    assert chosen == pytest.approx(0.25)
+
+
 def test_dlpack_arrays_need_no_pytorch(lab):
     ranks = [lab.start(site, 0, [sys.executable, "-c", WITHOUT_PYTORCH]) for site in SITES]
     assert [rank.wait(PATIENT) for rank in ranks] == [0] * len(SITES)

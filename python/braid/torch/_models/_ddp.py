@@ -60,6 +60,7 @@ def watch_new_models() -> None:
 
 @_compat.dynamo.untraced
 def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
+    _start.registrations += 1
     if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
         parent.process_group.reserve_for_this_thread()
         parent.register_forward_pre_hook(_enter_forward)
@@ -158,6 +159,7 @@ class _Model:
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._unhooked = [parameter for _, parameter in self._parameters()]
+        self._listed, self._registrations = self._unhooked, _start.registrations
         self._count_of_active_ranks: list[Work] = []
         self._in_join = False
         self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
@@ -186,8 +188,10 @@ class _Model:
                 self._written.after_forward()
 
     def _look_for_writes(self, ddp: DistributedDataParallel) -> None:
-        frozen = [parameter for _, parameter in self._parameters() if not parameter.requires_grad]
         first_or_last = torch.is_grad_enabled() and (ddp.require_backward_grad_sync or not self._in_iteration)
+        if not self._in_iteration or self._registrations != _start.registrations:  # a walk takes as long as a small model's pass
+            self._listed, self._registrations = [parameter for _, parameter in self._parameters()], _start.registrations
+        frozen = [parameter for parameter in self._listed if not parameter.requires_grad]
         self._is_thorough = bool(frozen and first_or_last and self._is_in_step and self._watch.guard.is_due_next())
         with self._watch.guard.timed() if self._is_thorough else nullcontext():
             self._written.before_forward(frozen, self._is_thorough)
@@ -247,7 +251,7 @@ class _Model:
         return [*first, *((name, self._written.to_compare(parameter)) for name, parameter in named)]
 
 
-def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:
+def _weakly(method: Any) -> Callable[..., Any]:
     """The method, which does nothing once its object has gone."""
-    reference = weakref.WeakMethod(method)
-    return lambda *args: (reference() or (lambda *args: None))(*args)
+    reference, function = weakref.ref(method.__self__), method.__func__  # WeakMethod is slow, for a hook on every parameter
+    return lambda *args: None if (owner := reference()) is None else function(owner, *args)

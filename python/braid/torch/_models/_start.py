@@ -55,6 +55,7 @@ _loads = WeakIdKeyDictionary()  # by module and name, a parameter after the last
 _of_unknown_origin = WeakIdKeyDictionary()  # by parameter, a digest of its last load if that was, or zero
 _by_value: dict[int, tuple[_Held, _Held]] = {}  # the same, of what came from files, for copies of the module
 _generators: dict[int, int] = {}  # by seed, a digest of the state as the last parameter was made
+registrations = 0  # of parameters and modules, in any module
 
 
 @functools.cache
@@ -65,7 +66,9 @@ def follow_loads() -> None:
 
 
 def _note_new_parameter(module: torch.nn.Module, *unused: object) -> None:
+    global registrations
     if not torch.compiler.is_compiling():
+        registrations += 1
         _read.modules[module] = None
         with suppress(RuntimeError, AssertionError):  # as under a mode that fakes tensors
             _generators[torch.initial_seed()] = zlib.crc32(torch.get_rng_state().numpy().data)

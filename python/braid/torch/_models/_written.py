@@ -31,6 +31,7 @@ class Written:
         self._before: list[tuple[Tensor, tuple[int, int], int | None]] = []
         self._small: list[Tensor] = []
         self._copy = torch.empty(0, device="cpu")  # of those
+        self._views: dict[tuple[int, int], Tensor] = {}  # of their bytes, by address and size
 
     def before_forward(self, parameters: Iterable[Tensor], thorough: bool) -> None:
         """A write through .data shows only in the values, which are all read only if ``thorough``."""
@@ -40,7 +41,7 @@ class Written:
         totals = itertools.accumulate(parameter.nbytes for parameter in plain)
         self._small = [parameter for parameter, total in zip(plain, totals) if total <= _ALWAYS_READ]
         if self._small:
-            self._copy = _bytes_of(self._small)
+            self._copy = self._bytes_of(self._small)
 
     @torch.no_grad()
     def after_forward(self) -> None:
@@ -48,14 +49,29 @@ class Written:
             if stamp != _stamp(parameter) or (number is not None and number != digest(parameter)):
                 self._frozen.add(id(parameter))
         self._before, small, self._small = [], self._small, []
-        if small and not torch.equal(self._copy, _bytes_of(small)):
+        if small and not torch.equal(self._copy.view(torch.int64), self._bytes_of(small).view(torch.int64)):
             sizes = [parameter.nbytes for parameter in small]
-            parts = self._copy.split(sizes) if sum(sizes) == len(self._copy) else []  # or one has been replaced, as its stamp shows
-            self._frozen |= {id(p) for p, part in zip(small, parts) if not torch.equal(part, _bytes_of([p]).to(part.device))}
+            is_whole = len(self._copy) == sum(sizes) + -sum(sizes) % 8  # or one has been replaced, as its stamp shows
+            parts = self._copy[: sum(sizes)].split(sizes) if is_whole else []
+            self._frozen |= {id(p) for p, part in zip(small, parts) if not torch.equal(part, raw(flatten([p])).to(part.device))}
         for key, embedding in self.embeddings.items():  # a row stays at that norm until it is trained
             norms = torch.linalg.vector_norm(embedding.weight, embedding.norm_type, dim=1)
             at_limit = (norms - embedding.max_norm).abs() <= embedding.max_norm * max(1e-3, 4 * torch.finfo(norms.dtype).eps)
             self._rows[key] = at_limit | self._rows.get(key, False)
+
+    def _bytes_of(self, parameters: list[Tensor]) -> Tensor:
+        """End to end, and padded to whole words, which are compared much faster. Making the views takes longer than reading them."""
+        device, rows, views = parameters[0].device, [], {}
+        for parameter in parameters:
+            key = parameter.data_ptr(), parameter.nbytes
+            row = self._views.get(key)
+            if row is None or (row.data_ptr(), row.device) != (key[0], device):  # as after its storage has been resized
+                row = raw(flatten([parameter])).to(device)
+            rows.append(row)
+            if row.data_ptr() == key[0]:  # it is no copy
+                views[key] = row
+        self._views = views
+        return torch.cat([*rows, rows[0].new_zeros(-sum(each.nbytes for each in parameters) % 8)])
 
     def to_compare(self, parameter: Tensor) -> Loose:
         """It has the same form whether or not this rank has frozen the parameter."""
@@ -70,10 +86,6 @@ def renormed_in(model: torch.nn.Module) -> dict[int, torch.nn.Module]:
     """Its embeddings that have a max_norm, by the id of their weight."""
     kinds = torch.nn.Embedding, torch.nn.EmbeddingBag
     return {id(module.weight): module for module in model.modules() if isinstance(module, kinds) and module.max_norm is not None}
-
-
-def _bytes_of(parameters: list[Tensor]) -> Tensor:
-    return torch.cat([raw(flatten([parameter])).to(parameters[0].device) for parameter in parameters])
 
 
 def _stamp(parameter: Tensor) -> tuple[int, int]:

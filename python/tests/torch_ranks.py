@@ -4,6 +4,7 @@ import sys
 import time
 from datetime import timedelta
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
@@ -283,6 +284,33 @@ def small_calls_share_steps():
     assert [int(tensor) for tensor in tensors] == [TOTAL * i for i in range(40)]
     assert (sync.job.commits, braid.torch.settle()) == (1, 40)
     braid.torch.iteration(0)
+
+
+def objects_take_one_commit():
+    init()
+    job, gathered, sent = dist.group.WORLD.sync.job, [None] * WORLD, ["y" * RANK, RANK]
+    dist.all_gather_object(gathered, "x" * RANK)
+    assert job.commits == 1 and gathered == ["x" * rank for rank in range(WORLD)]
+    dist.broadcast_object_list(sent, 1)
+    assert job.commits == 2 and sent == ["y", 1]
+    dist.gather_object(RANK, gathered if LAST else None, WORLD - 1)
+    assert job.commits == 3 and (not LAST or gathered == list(range(WORLD)))
+    with mock.patch.object(torch.Tensor, "resize_", side_effect=MemoryError), pytest.raises(MemoryError):  # between its two calls
+        dist.all_gather_object(gathered, 0)
+    dist.all_reduce(mine(1, dtype=torch.int64))
+    assert job.commits == 5
+
+
+def a_small_all_to_all_travels_with_its_sizes():
+    init()
+    for dtype, most, travels_apart in (torch.float32, 0, False), (torch.bfloat16, 3, False), (torch.complex128, 3, False), (torch.float32, 5000, True):
+        count = lambda sender, receiver: most if (sender, receiver) == (1, WORLD - 1) else (sender + receiver) % 3
+        part = lambda sender, receiver: (torch.arange(count(sender, receiver)) + 10 * sender + receiver).to(dtype)
+        outputs = [torch.zeros(count(rank, RANK), dtype=dtype) for rank in range(WORLD)]
+        with mock.patch.object(braid.Step, "launch", autospec=True, side_effect=braid.Step.launch) as launch:
+            dist.all_to_all(outputs, [part(RANK, rank) for rank in range(WORLD)])
+        assert all(torch.equal(output, part(rank, RANK)) for rank, output in enumerate(outputs))
+        assert [call.args[1] for call in launch.call_args_list] == ["all_gather", "all_reduce"] + ["all_to_all"] * travels_apart
 
 
 def a_forward_pass_needs_no_backward_pass():

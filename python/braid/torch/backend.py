@@ -24,7 +24,7 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _alone, _compat, _ray, _trainers
+from . import _alone, _compat, _objects, _ray, _trainers
 from ._checkpoints import mark_as_across_sites, refuse_mixed_saves, save_to_each_disk
 from ._compat.autograd import in_backward
 from ._data import _collectives
@@ -194,7 +194,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if timeout := in_seconds(opts.timeout):
             collectives = tuple(replace(collective, timeout=timeout) for collective in collectives)
         self.collectives += 1
-        return self._sync_for_collective().start(*collectives, outputs=outputs, in_order=in_order)
+        sync = self._sync_for_collective()
+        return _objects.start(sync, collectives, lambda: sync.start(*collectives, outputs=outputs, in_order=in_order))
 
     def _check_for_nan(self, inputs: Sequence[Tensor]) -> None:
         """PyTorch's own check hooks only calls that pass through C++."""

@@ -18,6 +18,7 @@ _ON_A_BUCKETS_WAY = (
     "torch.distributed.distributed_c10d",
     "torch.distributed.algorithms.ddp_comm_hooks.default_hooks",
 )
+_WITH_OBJECTS = "all_gather_object", "gather_object", "broadcast_object_list"
 
 
 def callers() -> Iterator[Any]:
@@ -26,6 +27,14 @@ def callers() -> Iterator[Any]:
     while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
         yield frame
         frame = frame.f_back
+
+
+def is_moving_objects() -> bool:
+    """Whether one of those functions is making this call. Each makes two: one of the sizes, as int64, and one of the bytes."""
+    frame: Any = sys._getframe(1)
+    while frame is not None and frame.f_code.co_name not in (*_WITH_OBJECTS, "_object_to_tensor", "_tensor_to_object"):
+        frame = frame.f_back
+    return frame is not None and frame.f_code.co_name in _WITH_OBJECTS and frame.f_globals is vars(torch.distributed.distributed_c10d)
 
 
 def is_ddps_bucket() -> bool:

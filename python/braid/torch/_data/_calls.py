@@ -12,8 +12,11 @@ from ...errors import BraidError
 from . import _collectives
 from ._collectives import Collective, flatten, lengths
 from ._pairwise import Pairwise
+from ._staging import raw
 
 Tensor = torch.Tensor
+
+_SMALL_EXCHANGE = 16 << 10  # bytes, of all ranks together, that every all_to_all sends with its sizes
 
 
 def _check_parts(call: str, parts: Sequence[Tensor], count: int, like: Tensor) -> None:
@@ -135,11 +138,32 @@ class Calls:
         return self._rows_at(tensor, root).then(f"to {root}", outputs, lambda *rows: [torch.cat(rows) for _ in outputs])
 
     def all_to_all(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> list[Collective]:
-        """Two collectives. No rank knows how much the others send each other, so the first tells them."""
+        """Two collectives. No rank knows how much the others send each other, so the first tells them.
+
+        It also carries a rank's inputs if they are very small. If all are, the second sends nothing.
+        """
         if len(outputs) != self._size or len(inputs) != self._size:
             raise ValueError(f"all_to_all needs {self._size} inputs and as many outputs, one for each rank")
         _check_alike("all_to_all", [*outputs, *inputs])
         table = torch.zeros(self._size, self._size, dtype=torch.int64, device="cpu")  # by sender, then receiver
+        dtype, room = inputs[0].dtype, max(_SMALL_EXCHANGE // self._size // 16, 1) * 16
+        small = torch.zeros(self._size, room, dtype=torch.uint8, device="cpu")
+
+        def first_row() -> Tensor:
+            row = torch.zeros(room + 8 * (self._size + 1), dtype=torch.uint8, device="cpu")
+            row[room:] = raw(torch.tensor([*lengths(inputs), dtype.itemsize], device="cpu"))
+            if (size := sum(lengths(inputs)) * dtype.itemsize) <= room:
+                row[:size] = raw(flatten(inputs))
+            return row
+
+        def first_values(*rows: Tensor) -> list[Tensor]:
+            numbers = torch.stack([row[room:] for row in rows]).view(torch.int64)
+            if (numbers[:, -1] != dtype.itemsize).any():
+                raise BraidError(f"all_to_all needs one dtype at all ranks, and this one has {dtype}")
+            return [numbers[:, :-1], torch.stack([row[:room] for row in rows])]
+
+        def are_small() -> bool:
+            return int(table.sum(1).max()) * dtype.itemsize <= room
 
         def padded_row() -> Tensor:
             row = flatten(inputs)
@@ -158,7 +182,13 @@ class Calls:
             exchange = self._pairwise.all_to_all(inputs, table)
         else:
             exchange = self._rows([*inputs, table], padded_row).then("cut", [], own_parts)
-        return [self.all_gather_single(table, torch.tensor(lengths(inputs), device="cpu")), exchange.then("to each", outputs, checked)]
+        rest = replace(
+            exchange,
+            prepare=lambda site: [None] * len(site.mine) if are_small() else exchange.prepare(site),
+            finish=lambda site, arrived: own_parts(*small.view(dtype)) if are_small() else exchange.finish(site, arrived),
+        )
+        first = self._rows(inputs, first_row).then("sizes", [table, small], first_values)
+        return [replace(first, foretells=True), rest.then("to each", outputs, checked)]
 
     def split(self, tensor: Tensor, sizes: Sequence[int]) -> Sequence[Tensor]:
         """A tensor's parts for all_to_all_single: so many rows each, or else equally many."""

@@ -61,6 +61,7 @@ class Collective:
         spoils: An abort leaves the outputs as they are, so no copy of them is kept.
         addends: If it has any, then ``of_sum`` makes the same values as ``finish``, from the whole of their sum.
         keeps: Its outputs hold their result already, and may be read-only.
+        foretells: The rest of its call waits for its result.
         timeout: Its call's own, in seconds, in place of the job's.
         subject: What its tensors are, if Braid knows. The step commits only if all ranks give the same, in the same order.
     """
@@ -74,6 +75,7 @@ class Collective:
     keeps: bool = False
     timeout: float | None = None
     spoils: bool = False
+    foretells: bool = False
     subject: str = ""
     addends: Addends | None = None
     of_sum: Callable[[Tensor], Sequence[Tensor]] = lambda whole: [whole]

@@ -280,9 +280,11 @@ class Pipeline:
             return  # it was taken with an earlier one
         self._guard(attempt, self._open, attempt)
         first, attempt.alone = attempt.alone, []
-        self._send_calls(attempt, [first])
-        if may_lead(_collectives_of(first)) and not self._job.elastic:
-            self._guard(attempt, self._share, attempt, first)
+        leads = may_lead(_collectives_of(first)) and not self._job.elastic
+        sent = 1 if leads and first[0].collective.foretells else len(first)  # the count need not wait with the rest
+        self._send_calls(attempt, [first[:sent]])
+        if leads:
+            self._guard(attempt, self._share, attempt, first, first[sent:])
         self._guard(attempt, self._send_end, attempt, None)
         self._receiver.submit(self._conclude, attempt)
 
@@ -291,10 +293,10 @@ class Pipeline:
             for operation in call:
                 self._guard(attempt, self._send, replace(operation, attempt=attempt))
 
-    def _share(self, attempt: Attempt, first: list[Operation]) -> None:
+    def _share(self, attempt: Attempt, first: list[Operation], unsent: list[Operation]) -> None:
         """Each count but the first goes ahead of the calls that the last has added, or it would wait for their bytes."""
         self.changes.wait(lambda: self.awaited or attempt.failing, _LINGER)
-        taken, added = [_collectives_of(first)], []
+        taken, added = [_collectives_of(first)], [unsent]
         for _ in range(_MOST_COUNTS):
             count = self._send_count(attempt, taken)
             self._send_calls(attempt, added)

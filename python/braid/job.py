@@ -7,6 +7,7 @@ import math
 import os
 import sys
 import time
+from collections import deque
 from contextlib import suppress
 from typing import Any, Callable, Iterable, Literal, Mapping, Sequence
 
@@ -228,6 +229,7 @@ class Job:
         if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
+        self._last_spans: deque[Any] = deque()  # see Step
         self._notices: list[Request] = []  # of expect(), that may be unanswered
         self._renew_memory()
         atexit.register(self._exit)

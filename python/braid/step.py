@@ -7,6 +7,7 @@ import hashlib
 import math
 import threading
 import time
+from collections import deque
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Callable, Concatenate, Iterator, Sequence
 
@@ -34,6 +35,7 @@ _SMALLEST_PIECE = 4 << 20
 # must agree on sizes for a step to commit. A label would not do: it is the same at all ranks, and only peers' containers are.
 MARKS = 4
 _MOST_LEAVES = 32_768  # half the requests that an agent holds for a rank
+_MOST_SPANS = 8192  # the last so many of a step's are reported
 
 _LONGEST_LABEL, _LONGEST_ANNOUNCEMENT = 1024, 200  # bytes
 
@@ -51,6 +53,12 @@ def pieces(size: int, itemsize: int) -> list[tuple[int, int]]:
 def _check_out(out: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
     if out.shape != shape or out.dtype != dtype or not out.flags.writeable:
         raise ValueError(f"out must be a writable {dtype} array of shape {shape}, not {out.dtype} of {out.shape}")
+
+
+def _reported(spans: deque[tuple[int, float, float, int]]) -> list[tuple[int, ...]]:
+    """Take them, as the agent wants them. Other threads may be adding more."""
+    taken, now = [spans.popleft() for _ in range(len(spans))], time.monotonic()
+    return [(stage, int((now - began) * 1e6), int((now - ended) * 1e6), size) for stage, began, ended, size in taken]
 
 
 def _atomic(method: Callable[Concatenate[Step, P], T]) -> Callable[Concatenate[Step, P], T]:
@@ -179,6 +187,9 @@ class Step:
         self._watched = False
         self._label = ""
         self._timeouts: set[float | None] = set()  # that its calls have asked for, where None is the job's
+        # For `braid trace`: each a stage, its beginning and end, and its bytes. They go with the request to commit, or else with the next step's.
+        self._spans: deque[tuple[int, float, float, int]] = deque(maxlen=_MOST_SPANS)
+        self._late_spans, job._last_spans = job._last_spans, self._spans
 
     def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Handle:
         """Reduce across sites. With ``bf16``, any 16-bit elements are taken as bfloat16."""
@@ -377,7 +388,8 @@ class Step:
         if self._verdict is None:
             self._voted = self._voted or not fields
             self._patience = timeout + GRACE
-            self._verdict = self._connection.send("commit", timeout_ms=milliseconds(timeout), label=self._label, **fields)
+            fields.update(label=self._label, spans=_reported(self._spans), late_spans=_reported(self._late_spans))
+            self._verdict = self._connection.send("commit", timeout_ms=milliseconds(timeout), **fields)
 
     def _give_up(self, timed_out: bool) -> None:
         """Raise the outcome of a step in which an operation failed or timed out."""

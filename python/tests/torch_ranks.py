@@ -391,6 +391,10 @@ def waits_show_in_a_profile():
     with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
         dist.all_reduce(mine(1))
     assert "braid::wait" in [event.name for event in profile.events()]
+    with torch.profiler.profile(experimental_config=torch.profiler._ExperimentalConfig(profile_all_threads=True)) as profile:
+        dist.all_reduce(mine(100))
+    stages = ["bucket", *["await the site", "reduce in the site", "gather in the site"] * (PER_SITE > 1)]
+    assert {event.name for event in profile.events() if "braid" in event.name} == {f"braid::{name}" for name in ("wait", *stages)}
 
 
 for case in CASES.split(","):

@@ -16,6 +16,13 @@ func (j *Job) record(s *Step) {
 	}
 }
 
+// RecordSpans keeps what a rank did in a step.
+func (j *Job) RecordSpans(now time.Time, step uint64, report trace.Report) {
+	if recorder := j.engine.Trace; recorder != nil {
+		recorder.Spans.Add(recorder.Clock(now), j.title(), step, report)
+	}
+}
+
 func (j *Job) title() string { return mesh.Abridge(j.cfg.Name, mesh.MaxJobName) }
 
 // traced describes a step that is decided, or else will never be here.

@@ -1,4 +1,4 @@
-// Package inside is the lab's way into the root package's types, which adds nothing to their API.
+// Package inside is the lab's and the agent's way into the root package's types, which adds nothing to their API.
 //
 // The root package sets the functions. It imports this one, so its types appear here as any.
 package inside

@@ -241,6 +241,9 @@ func (s *step) late(machines []Finding) []Finding {
 	if usual := s.usualSync(); explained || (usual > 0 && gap < own-usual) {
 		weight = linkWeight - 1
 	}
+	if own := those(tardy, func(p *part) bool { return p.ForSite.Seconds() < gap/2 }); len(own) > 0 { // the rest only waited for these
+		tardy = own
+	}
 	slices.SortFunc(tardy, func(a, b *part) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.ID, b.ID)) })
 	return s.several(Late, subjects(tardy), weight, "the trainer of %s "+by, "the trainers of %s "+by)
 }

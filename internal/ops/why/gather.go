@@ -102,6 +102,7 @@ type part struct {
 	// From the first entry to the end, from the last entry until 90% held their results, and from that entry to the end.
 	whole, most, sync trace.Sums
 	timeline          []trace.Sums
+	spans             []trace.Span
 }
 
 // ask runs one round. It passes the answers to take, in the order of the questions.

@@ -14,13 +14,15 @@ import (
 
 // event is one of the Trace Event Format's, which Perfetto and chrome://tracing read. Its times are in microseconds.
 type event struct {
-	Name     string         `json:"name"`
-	Phase    string         `json:"ph"`
-	Time     float64        `json:"ts"`
-	Duration float64        `json:"dur,omitempty"`
-	Process  int            `json:"pid"`
-	Thread   int            `json:"tid"`
-	Args     map[string]any `json:"args,omitempty"`
+	Name     string            `json:"name"`
+	Phase    string            `json:"ph"`
+	Time     float64           `json:"ts"`
+	Duration float64           `json:"dur,omitempty"`
+	Process  int               `json:"pid"`
+	Thread   int               `json:"tid"`
+	Category string            `json:"cat,omitempty"`
+	ID       map[string]string `json:"id2,omitempty"`
+	Args     map[string]any    `json:"args,omitempty"`
 }
 
 // Timeline is some steps, ready to be written for Perfetto.
@@ -47,13 +49,16 @@ func (q *Inquiry) Timeline(choice Choice) (*Timeline, error) {
 				}
 				add(p.node, trace.Question{Windows: windows}, func(a *trace.Answer) { p.timeline = a.Sums })
 			}
+			for _, p := range counted(s.hosts) {
+				add(p.node, trace.Question{Job: s.job, Steps: []uint64{s.number}, Spans: true}, func(a *trace.Answer) { p.spans = a.Spans })
+			}
 		}
 	})
 	t := &Timeline{processes: map[mesh.Subject]int{}, origin: q.now}
 	for _, s := range steps {
 		s.setTimes()
 		for _, p := range s.hosts {
-			if began := p.at(p.Began); began.Before(t.origin) {
+			if began := p.earliest(); began.Before(t.origin) {
 				t.origin = began
 			}
 		}
@@ -114,6 +119,7 @@ func (t *Timeline) add(s *step) {
 	t.slice(0, title, s.zero, s.end, map[string]any{"outcome": r.Outcome, "why": r.Verdict})
 	for _, p := range s.hosts {
 		t.addPhases(s, p, title)
+		t.addSpans(s, p)
 	}
 	for _, p := range slices.Concat(s.hosts, s.relays) {
 		t.addCounters(s, p)

@@ -19,6 +19,7 @@ type Question struct {
 	Job     string   `wire:"exact"`
 	Steps   []uint64 `most:"1"` // of that job
 	Windows []Window `most:"16"`
+	Spans   bool     // of that step
 }
 
 // Answer is a node's.
@@ -31,6 +32,7 @@ type Answer struct {
 	Jobs  []Job  `most:"128"`
 	Steps []Step `most:"1"`  // those that are on record
 	Sums  []Sums `most:"16"` // by window
+	Spans []Span `most:"1536"`
 }
 
 // Frame encodes the question, for a route that ends at its node's site.
@@ -46,6 +48,12 @@ func (r *Recorder) Answer(now time.Time, f *wire.Frame, q Question, live []Live)
 	}
 	for _, number := range q.Steps {
 		a.Steps = append(a.Steps, r.Steps.find(q.Job, number, live)...)
+	}
+	for i := range a.Steps {
+		a.Spans, a.Steps[i].ForSite = r.Spans.of(q.Job, &a.Steps[i])
+	}
+	if !q.Spans {
+		a.Spans = nil
 	}
 	for _, w := range q.Windows {
 		a.Sums = append(a.Sums, r.Between(w))

@@ -1,6 +1,6 @@
 // Package trace is the record that every host and relay keeps of where its time went, and the question by which an operator reads it.
 //
-// A host keeps its last steps (steps.go). Every node keeps counters over time (counters.go, series.go), since a relay cannot
+// A host keeps its last steps (steps.go), and what its trainers did in them (spans.go). Every node keeps counters over time (counters.go, series.go), since a relay cannot
 // tell one step's chunks from another's. Package why joins the two.
 //
 // Recording changes nothing that a node does. It sends no frame and sets no timer: counters are read when the node ticks anyway, never for a chunk.
@@ -27,6 +27,7 @@ type Meter interface {
 // Recorder is one node's record.
 type Recorder struct {
 	Steps Steps // a relay has none
+	Spans Spans // likewise
 	Meter Meter // may be nil
 
 	born, ticked, read time.Time

@@ -65,6 +65,7 @@ type Step struct {
 	// steps of about this size were within; 0 if there are none. After is when the step before ended.
 	Usual, After time.Duration `wire:"exact"`
 	Left         mesh.SiteSet  // the members of that step that this one ended without
+	ForSite      time.Duration `wire:"exact"` // for which each of its trainers waited for the site's others, if they say
 }
 
 // Job is what a host says of one of its jobs.

@@ -67,6 +67,10 @@ type request struct {
 	Finish    bool   `json:"finish"`
 	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
 
+	Spans     []reportedSpan `json:"spans"`      // commit
+	LateSpans []reportedSpan `json:"late_spans"` // of the rank's step before
+	came      time.Time
+
 	InMS int64 `json:"in_ms"` // expect
 
 	objectRequest
@@ -190,7 +194,7 @@ func describe(err error) *failure {
 }
 
 func decodeRequest(packet []byte) (request, error) {
-	var req request
+	req := request{came: time.Now()}
 	if err := json.Unmarshal(packet, &req); err != nil {
 		return req, fmt.Errorf("malformed request: %w", err)
 	}

@@ -50,7 +50,8 @@ type rank struct {
 	carried   []*braid.Group // that, and any others whose state it has
 	listener  *braid.Listener
 	objects   objects
-	outlasts  bool // it will listen again at the next agent; set before its port is listed
+	lastStep  *uint64 // the number of the last that it was told of
+	outlasts  bool    // it will listen again at the next agent; set before its port is listed
 }
 
 // An arrival is a request and the file that came with it.
@@ -329,6 +330,7 @@ func (r *rank) commit(req request) {
 	var answer reply
 	if decided {
 		r.job.advance(r.localRank, s)
+		r.recordSpans(s, req)
 		answer = reply{Commits: s.commits, Members: s.members, Returning: r.job.lib.Returning(),
 			StateWanted: slices.ContainsFunc(r.carried, (*braid.Group).StateWanted)}
 	}

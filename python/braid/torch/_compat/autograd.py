@@ -118,6 +118,11 @@ def after_node(callback: Callable[[], None]) -> None:
     handle = torch._C._current_autograd_node().register_hook(hook)
 
 
+def is_profiling() -> bool:
+    """Whether any thread is."""
+    return torch.autograd.profiler._is_profiler_enabled
+
+
 def version_of(tensor: Any) -> int:
     """A number that grows whenever the tensor, or this rank's shard of it, is changed in place."""
     return tensor._version + (tensor._local_tensor._version if hasattr(tensor, "to_local") else 0)

@@ -18,6 +18,7 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import time
 import zlib
 from collections import deque
 from contextlib import contextmanager, suppress
@@ -38,6 +39,7 @@ from .._data._staging import Arrival, Ready, Streams, copy_in, extents, is_freed
 from ._launches import PROPOSALS, Launch, Stage
 from ._outcomes import Outcomes
 from ._sharing import Room, may_lead
+from ._spans import AWAIT, BUCKET, GATHER, REDUCE, span
 from ._sums import Sums
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative. A count of n is _COUNT - n.
@@ -122,6 +124,7 @@ class Launched:
     handle: Handle
     dtype: torch.dtype
     device: torch.device
+    began: float = field(default_factory=time.monotonic)
 
     def wait(self) -> torch.Tensor:
         arrival = Arrival(self.handle.shared, self.dtype, self.device)
@@ -373,7 +376,8 @@ class Pipeline:
         self._wait_for_inputs(operation)
         self._allow(attempt, collective.timeout)
         intent = zlib.crc32(collective.signature.encode()) * PROPOSALS + (launch.proposal if launch else 0)
-        intents = self._agree(attempt, intent, collective.timeout)
+        with self._in_site(attempt, AWAIT):
+            intents = self._agree(attempt, intent, collective.timeout)
         if not intents:
             return
         if launch and len(intents) > 1:  # some rank may wait for it at another point
@@ -382,7 +386,8 @@ class Pipeline:
         launched, outputs = [], None
         try:
             with self._sender_streams.after(operation.ready):
-                prepared = (self._have_scattered(launch) if launch else None) or collective.prepare(self._site.sending)
+                with self._in_site(attempt, REDUCE):
+                    prepared = (self._have_scattered(launch) if launch else None) or collective.prepare(self._site.sending)
                 transfers = zip(self._site.groups, prepared, strict=True)
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
@@ -398,6 +403,9 @@ class Pipeline:
             else:
                 attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
                 self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
+
+    def _in_site(self, attempt: Attempt, stage: int) -> Any:
+        return span(attempt.step if self._site.sending.group else None, stage)
 
     def _have_scattered(self, launch: Launch) -> list[Transfer] | None:
         launch.enter(Stage.AGREED)
@@ -471,7 +479,8 @@ class Pipeline:
             arrived = self._arrivals(operation.attempt, launched, outputs is not None)
             if arrived is None:
                 return
-            _write(outputs, operation.collective.finish(self._site.receiving, arrived))
+            with self._in_site(operation.attempt, GATHER):
+                _write(outputs, operation.collective.finish(self._site.receiving, arrived))
         operation.delivered = True
 
     def _arrivals(self, attempt: Attempt, launched: list[Launched], was_sent: bool) -> list[torch.Tensor] | None:
@@ -480,7 +489,8 @@ class Pipeline:
             return None
         arrived = None
         if was_sent:
-            with _unless_failed(attempt.step):
+            size = sum(transfer.handle.shared.size for transfer in launched)
+            with _unless_failed(attempt.step), span(attempt.step if launched else None, BUCKET, size, launched[0].began if launched else None):
                 arrived = [transfer.wait() for transfer in launched]
         attempt.receiving = False
         if _FAILED in self._site.receiving.exchange(_FAILED if arrived is None else 0):
@@ -513,7 +523,7 @@ class Pipeline:
     def _write_gathered(self, operation: Operation, outputs: list[torch.Tensor], launch: Launch) -> None:
         if launch.error:
             raise launch.error
-        with self._gatherer_streams.after(operation.ready):
+        with self._in_site(operation.attempt, GATHER), self._gatherer_streams.after(operation.ready):
             _write(outputs, launch.shares.values(operation.collective))
         launch.shares.free()
         operation.delivered = True

@@ -5,6 +5,7 @@ import sys
 import numpy as np
 import pytest
 from conftest import PATIENT, each, eventually
+from test_upgrade import restart
 
 from braid import _mail
 from braid._mail import Mailbox
@@ -130,3 +131,12 @@ def test_a_sender_that_leaves_holds_nothing_back(boxes, little_room):
         send(sender, receiver, number)
     sender.close(PATIENT)
     assert [receive(receiver, sender) for _ in range(100)] == list(range(100))
+
+
+@pytest.mark.parametrize("host", ["east/0", "west/0"])
+def test_an_agent_may_be_restarted_while_a_send_is_held_back(lab, boxes, little_room, host):
+    sender, receiver = boxes
+    count, held = fill(sender, receiver)
+    restart(lab, host)
+    sender.wait(held, PATIENT)
+    assert [receive(receiver, sender) for _ in range(count + 1)] == list(range(count + 1))

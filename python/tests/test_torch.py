@@ -12,7 +12,7 @@ import braid.torch
 # Those on one line share their processes, which take longer to start than to run.
 CASES = [
     "collectives,failure_raises,undo_and_polling,messages_and_misuse,subgroups_need_no_store_between_sites,large_tensors_travel_in_parts",
-    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,compiled_ddp,small_calls_share_steps,objects_take_one_commit,a_small_all_to_all_travels_with_its_sizes,a_forward_pass_needs_no_backward_pass,waits_show_in_a_profile",
+    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,compiled_ddp,small_calls_share_steps,objects_take_one_commit,a_small_all_to_all_travels_with_its_sizes,a_forward_pass_needs_no_backward_pass,waits_show_in_a_profile,passes_that_reduce_nothing_walk_no_modules_and_read_no_large_weights",
 ]
 
 

@@ -17,6 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 import braid
 import braid.torch
 from braid.torch._data import _collectives
+from braid.torch._models import _written
 from braid.torch._steps import _pipeline
 
 CASES, STORE = sys.argv[1:3]
@@ -311,6 +312,19 @@ def a_small_all_to_all_travels_with_its_sizes():
             dist.all_to_all(outputs, [part(RANK, rank) for rank in range(WORLD)])
         assert all(torch.equal(output, part(rank, RANK)) for rank, output in enumerate(outputs))
         assert [call.args[1] for call in launch.call_args_list] == ["all_gather", "all_reduce"] + ["all_to_all"] * travels_apart
+
+
+def passes_that_reduce_nothing_walk_no_modules_and_read_no_large_weights():
+    init()
+    table = torch.nn.Embedding.from_pretrained(torch.ones(64, 4))
+    model = DistributedDataParallel(torch.nn.Sequential(table, torch.nn.Linear(4, 4)))
+    walk = mock.patch.object(model.module, "named_parameters", side_effect=AssertionError)
+    read = mock.patch.multiple(_written, digest=mock.Mock(side_effect=AssertionError), flatten=mock.Mock(side_effect=AssertionError))
+    with mock.patch.object(_written, "_ALWAYS_READ", 1000), model.no_sync():
+        model(torch.arange(3)).sum().backward()
+        with walk, read:
+            model(torch.arange(3)).sum().backward()
+    model(torch.arange(3)).sum().backward()
 
 
 def a_forward_pass_needs_no_backward_pass():

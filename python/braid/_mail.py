@@ -329,6 +329,7 @@ class Mailbox:
             for route in routes:
                 if own := route.stream:
                     route.writer.submit(self._renew, route, own)
+        self.changes.announce()  # to sends that are held back
         # If that takes too long the agent breaks the streams, which ends this wait too.
         self.changes.wait(lambda: self._closed or not (self._reading or any(route.stream for route in routes)))
         sign, connection.sign = connection.sign, None

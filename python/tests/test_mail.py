@@ -138,5 +138,6 @@ def test_an_agent_may_be_restarted_while_a_send_is_held_back(lab, boxes, little_
     sender, receiver = boxes
     count, held = fill(sender, receiver)
     restart(lab, host)
+    eventually(lambda: not sender._moving and not receiver._moving)
     sender.wait(held, PATIENT)
     assert [receive(receiver, sender) for _ in range(count + 1)] == list(range(count + 1))

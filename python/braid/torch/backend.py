@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import threading
 import time
@@ -35,7 +36,7 @@ from ._data._site import Site, native_group, threads_group
 from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
 from ._models import _ddp, _start
-from ._models._sharded import ShardedAcrossSites
+from ._models._across import ShardedAcrossSites, Traffic
 from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration, Script
@@ -249,6 +250,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
     @overloaded()
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
         return self._start(opts, self._calls.all_gather_single(output, tensor))
+
+    @functools.cached_property
+    def fsdp_traffic(self) -> Traffic:
+        return Traffic(self.sync, self._calls, self.size(), functools.partial(self._start, Options()))
 
     def _follow_fsdp(self, unit: Any) -> None:
         """FSDP2 needs no adapter to shard across the sites, but its passes are compared all the same."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -51,8 +51,24 @@ def named_shards(group: Any) -> list[tuple[str, Any]]:
     return [(param._param_fqn, param.sharded_param) for param in group.fsdp_params]
 
 
+def gradient_hooks(parameter: Any) -> dict[int, Callable[[Any], None]]:
+    """Those of register_post_accumulate_grad_hook(), which FSDP2 calls by itself."""
+    return parameter._post_accumulate_grad_hooks or {}
+
+
 def is_taken_over(group: Any) -> bool:
     return "post_backward" in vars(group)
+
+
+class Scatter(NamedTuple):
+    """A reduce-scatter that FSDP2 has asked for. Its ``total``, over any ``divisor``, has the parameters' padded shards end to end."""
+
+    total: torch.Tensor
+    packed: torch.Tensor
+    op: Any
+    divisor: float | None
+    parameters: list[Any]
+    lengths: list[int]
 
 
 class Unit:
@@ -60,7 +76,7 @@ class Unit:
 
     def __init__(self, group: Any, state: Any) -> None:
         self._group, self._state = group, state
-        self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
+        self._post_backward = group.post_backward
         self.modules = state._modules
         self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
         self.replicas = getattr(group.mesh_info, "replicate_process_group", None)
@@ -107,7 +123,7 @@ class Unit:
 
     @property
     def has_gradient_hooks(self) -> bool:
-        return any(param._post_accumulate_grad_hooks for param in self.parameters)
+        return any(map(gradient_hooks, self.parameters))
 
     @property
     def has_all_reduce_hook(self) -> bool:
@@ -164,12 +180,46 @@ class Unit:
 
     def before_backward(self, callback: Callable[[], None]) -> None:
         """Call it whenever a backward pass reaches the unit, before any of its gradients is computed."""
+        self._before("pre_backward", callback)
 
-        def pre_backward(*args: Any, **kwargs: Any) -> None:
+    def before_gather(self, callback: Callable[[], None]) -> None:
+        self._before("unshard", callback)
+
+    def _before(self, method: str, callback: Callable[[], None]) -> None:
+        theirs = getattr(self._group, method)
+
+        def ours(*args: Any, **kwargs: Any) -> None:
             callback()
-            self._pre_backward(*args, **kwargs)
+            theirs(*args, **kwargs)
 
-        self._group.pre_backward = pre_backward
+        setattr(self._group, method, ours)
+
+    def after_forward(self, callback: Callable[[], None]) -> bool:
+        """Call it once, as the root's forward pass ends. False if none is under way. Not every pass runs a module's hooks."""
+        root = self._state._state_ctx.iter_forward_root
+        if root is None:
+            return False
+        callbacks = vars(root).setdefault("_braid_callbacks", {})
+        callbacks[callback] = None
+
+        def end(output: Any) -> Any:
+            del root._register_pre_backward_hook
+            for each in vars(root).pop("_braid_callbacks"):
+                each()
+            return root._register_pre_backward_hook(output)
+
+        root._register_pre_backward_hook = end
+        return True
+
+    def gather_inputs(self) -> list[torch.Tensor]:
+        """What its all-gather would send now. None if it is gathered, or if a tensor's own code would have to run."""
+        from torch.distributed.fsdp._fully_shard._fsdp_collectives import _get_param_all_gather_inputs
+
+        params = self._group.fsdp_params
+        is_gathered = not self._group.is_sharded or self._group._all_gather_result is not None
+        if is_gathered or any(hasattr(param._sharded_local_tensor, "fsdp_pre_all_gather") for param in params):
+            return []
+        return [part for parts in _get_param_all_gather_inputs(params) for part in parts]
 
     @property
     def is_taken_over(self) -> bool:
@@ -209,9 +259,40 @@ class Unit:
         stream.wait_event(self._group._post_reduce_event)
         return torch.cuda.stream(stream)
 
-    def replace_default_reduce_scatter(self, replacement: Callable[[Any], Any]) -> None:
-        """``replacement`` makes the new one from PyTorch's. One that the user has chosen stays."""
-        from torch.distributed.fsdp._fully_shard._fsdp_collectives import DefaultReduceScatter
+    @property
+    def only_scatters(self) -> bool:
+        """Whether PyTorch's own reduce-scatter among its shards is all that its gradients go through."""
+        is_plain = self.replicas is None and not self.has_all_reduce_hook and self._has_default("reduce_scatter")
+        return is_plain and self._group._reduce_scatter_process_group is self.shards
 
-        if type(self._group._reduce_scatter_comm) is DefaultReduceScatter:
-            self._group._reduce_scatter_comm = replacement(self._group._reduce_scatter_comm)
+    @contextmanager
+    def withholding_scatter(self) -> Iterator[list[Scatter]]:
+        """Meanwhile its reduce-scatter is only noted in the list, and its gradients' hooks do not run."""
+        asked: list[Scatter] = []
+
+        def note(output_tensor: torch.Tensor, input_tensor: torch.Tensor, group: Any, op: Any) -> None:
+            reduce = next(frame.f_locals for frame in callers() if frame.f_code.co_name == "foreach_reduce")
+            parameters = [param.sharded_param for param in reduce["fsdp_params"]]
+            lengths = [size.numel() // group.size() for size in reduce["padded_unsharded_sizes"]]
+            asked.append(Scatter(output_tensor, input_tensor, op, reduce["postdivide_factor"], parameters, lengths))
+
+        default = self._group._reduce_scatter_comm
+        note.allocate = default.allocate  # type: ignore[attr-defined]
+        hooks = [(own, dict(own)) for own in map(gradient_hooks, self.parameters)]
+        try:
+            self._group._reduce_scatter_comm = note
+            for own, _ in hooks:
+                own.clear()
+            yield asked
+        finally:
+            self._group._reduce_scatter_comm = default
+            for own, saved in hooks:
+                own.update(saved)
+
+    def replace_default(self, collective: str, replacement: Callable[[Any], Any]) -> None:
+        """``replacement`` makes a new "all_gather" or "reduce_scatter" from PyTorch's. One that the user has chosen stays."""
+        if self._has_default(collective):
+            setattr(self._group, f"_{collective}_comm", replacement(getattr(self._group, f"_{collective}_comm")))
+
+    def _has_default(self, collective: str) -> bool:
+        return type(getattr(self._group, f"_{collective}_comm")).__name__ in ("DefaultAllGather", "DefaultReduceScatter")

@@ -186,19 +186,3 @@ class Sharded:
                 self._forecast.before_forward()
 
         return before_forward
-
-
-class ShardedAcrossSites(Sharded):
-    """For a model whose own all-gathers and reduce-scatters are Braid's calls, as on a mesh of one dimension."""
-
-    def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
-        super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
-        for unit in self._units:
-            unit.take_over(functools.partial(self._post_backward, unit))
-
-    def _post_backward(self, unit: Unit) -> None:
-        self.enter_backward(unit)
-        unit.post_backward(unit.replicas)
-        self.leave_backward(unit)
-        if not unit.holds_back and self._sync.last_attempt is not None and _compat.autograd.in_backward():
-            self.passes.expect_gradients()

@@ -113,7 +113,7 @@ class _NoAllReduce(dist.ProcessGroup):
 def take_over(unit: Unit, post_backward: Callable[[], None]) -> None:
     unit.take_over(post_backward)
     if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, _compat.groups.ProcessGroup):
-        unit.replace_default_reduce_scatter(_ReduceScatter)
+        unit.replace_default("reduce_scatter", _ReduceScatter)
 
 
 def take_shares(unit: Unit, replicas: Any, reduce: Callable[[Sequence[Any], Sequence[Any]], None]) -> None:

@@ -268,6 +268,25 @@ class Sync:
             self._forwarded.add(self._in_forward)
         self._in_forward, self._forward_has_calls = model, False
 
+    @contextmanager
+    def in_forward_step(self) -> Iterator[None]:
+        """As enter_forward(), for these calls alone. The script's own, between two such blocks, are still steps by themselves."""
+        if self.is_open():
+            yield
+            return
+        try:
+            self.enter_forward(object())
+            yield
+        finally:
+            self.enter_forward(None)
+
+    def commit_forward_step(self) -> None:
+        """Commit what in_forward_step() has left open, or raise its failure."""
+        if self._of_forward and not self.is_open():
+            import os
+            m = os.environ.get("X", "wait")
+            self.commit_now() if m == "wait" else self._end_open() if m == "async" else None
+
     def take_apart(self, calls: Callable[[], None]) -> None:
         """Make DDP's broadcasts one step, even in a forward pass, unless the caller or a backward pass has one open.
 

@@ -283,9 +283,7 @@ class Sync:
     def commit_forward_step(self) -> None:
         """Commit what in_forward_step() has left open, or raise its failure."""
         if self._of_forward and not self.is_open():
-            import os
-            m = os.environ.get("X", "wait")
-            self.commit_now() if m == "wait" else self._end_open() if m == "async" else None
+            self.commit_now()
 
     def take_apart(self, calls: Callable[[], None]) -> None:
         """Make DDP's broadcasts one step, even in a forward pass, unless the caller or a backward pass has one open.

@@ -2,6 +2,7 @@
 
 import sys
 from datetime import timedelta
+from unittest import mock
 
 import torch
 import torch.distributed as dist
@@ -76,6 +77,24 @@ def large_gradients_are_right_beside_kernels(sharded):
             torch.testing.assert_close(got.to_local() if sharded else got, want.chunk(2)[RANK % 2] if sharded else want)
 
 
+def large_layers_are_right_across_sites(reshards):
+    """Their weights are sent for early, and must be the latest."""
+    layers, mesh, wrong = nn.Sequential(*map(Layer, range(6))), init_device_mesh(DEVICE, (WORLD,)), []
+    for module in (*layers, layers):
+        fully_shard(module, mesh=mesh, reshard_after_forward=reshards)
+    for layer in layers:
+        layer.register_forward_pre_hook(lambda layer, _: wrong.append((layer.weight != iteration + layer.number).any()))
+    for iteration in range(4):
+        layers.zero_grad()
+        for layer in layers:
+            layer.weight.detach().fill_(iteration + layer.number)
+        with mock.patch.object(Layer, "forward", lambda layer, x: x + ((layer.weight - layer.weight.detach()) * layer.gradient(x.detach())).sum()):
+            layers(torch.tensor(2.0 * RANK + iteration, device=DEVICE, requires_grad=True)).backward()
+        for layer in layers:
+            torch.testing.assert_close(layer.weight.grad.to_local(), layer.gradient(WORLD - 1.0 + iteration).chunk(WORLD)[RANK])
+    assert len(wrong) == 24 and not any(wrong)
+
+
 if DEVICE == "cuda":
     torch.cuda.set_device(0)
 dist.init_process_group("braid", f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
@@ -86,5 +105,6 @@ for feature in ["compressed", "compiled", "ZeRO", *(["scaled", "SyncBatchNorm"] 
     torch.testing.assert_close(got, want, atol=tolerance, rtol=0)
 for sharded in (False, True):
     large_gradients_are_right_beside_kernels(sharded)
+    large_layers_are_right_across_sites(reshards=sharded)
 dist.barrier()
 dist.destroy_process_group()

@@ -1,5 +1,6 @@
 """Tensors on a GPU. All the ranks share the machine's first."""
 
+import multiprocessing
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ import torch
 from conftest import PATIENT, UNEQUAL, run_ranks, seats
 from test_loops import run_loops
 from test_native import run_cases
+from test_zero import check_drawn
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
@@ -41,6 +43,14 @@ def test_drawn_programs(lab, tmp_path, in_site):
         return {"PROGRAM_DEVICE": "cuda", **IN_SITE[in_site](rank)}
 
     run_ranks(lab, ["program_ranks.py", 1, 40, tmp_path / "store"], UNEQUAL, env=env)
+
+
+@pytest.mark.parametrize("layout", [{"east": [0], "west": [0]}, {"east": [0, 0], "west": [0]}], ids=["pair", "unequal"])
+def test_sharding_across_sites(lab, tmp_path, monkeypatch, layout):
+    monkeypatch.setattr("worlds._forks", multiprocessing.get_context("spawn"))  # CUDA does not survive a fork
+    monkeypatch.setenv("BRAID_SITE_BACKEND", "gloo")
+    monkeypatch.setenv("NVIDIA_TF32_OVERRIDE", "0")
+    check_drawn(lab, tmp_path, layout, range(1, 21), "cuda")
 
 
 def test_launches(lab, tmp_path):

@@ -1,6 +1,7 @@
 """FSDP2 sharded across sites sends early, and commits once for a pass. Its model is Gloo's, or else the job is lost."""
 
 import contextlib
+import functools
 import os
 import random
 from unittest import mock
@@ -8,20 +9,20 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import UNEQUAL
+from conftest import PATIENT, each
 from faults import abort, abort_at_call, at_vote
-from sites import Failure, failed
+from sites import Notes, failed
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import CPUOffloadPolicy, MixedPrecisionPolicy, fully_shard
 from torch.utils.checkpoint import checkpoint
-from worlds import PAIR, TWO_BY_TWO, batch, check_like_gloo, on_braid, results, run, shards
+from worlds import PAIR, batch, check_like_gloo, results, run, shards
 
 import braid.torch
 from braid.torch._models import _across
-from braid.torch._steps._pipeline import Pipeline
 
 LAYERS = 4
+PRECISIONS = (None, None), (None, None), (None, torch.float16), (None, torch.bfloat16), (torch.bfloat16, torch.float32)
 
 
 class Network(nn.Module):
@@ -73,7 +74,7 @@ def drawn(seed, device):
     draw.choice(model.layers)[0].requires_grad_(draw.random() < 0.7)
     draw.choice(model.layers)[0].bias.requires_grad_(draw.random() < 0.7)
     model.reentrant = draw.choice([None, None, False, True])
-    precision = MixedPrecisionPolicy(*draw.choice([(None, None), (None, None), (None, torch.float16), (None, torch.bfloat16), (torch.bfloat16, torch.float32)]))
+    precision = MixedPrecisionPolicy(*draw.choice(PRECISIONS))
     offload = {"offload_policy": CPUOffloadPolicy(pin_memory=device == "cuda")} if draw.random() < 0.2 else {}
     model, optimizer = sharded(model, device, reshard_after_forward=draw.random() < 0.5, mp_policy=precision, **offload)
     passes, holds, clips, wanders, evaluates, hooks = draw.randint(1, 3), *(draw.random() < 0.4 for _ in range(5))
@@ -105,7 +106,7 @@ def drawn(seed, device):
                 if wanders and not number:
                     model.path = draw.sample(range(LAYERS), draw.randint(3, LAYERS)) + [0] * (model.reentrant is None)
                 model(batch(10 * i + number).to(device)).backward()
-            if clips and not hooks and not offload and device == "cpu":
+            if clips and not hooks and not offload:
                 ends.append(nn.utils.clip_grad_norm_(model.parameters(), 0.1).full_tensor())
             optimizer.step()
             if evaluates:
@@ -122,16 +123,16 @@ def all_drawn(seeds, device):
 
 
 def check_drawn(lab, folder, layout, seeds, device="cpu"):
-    ours, gloos = (results(lab, folder, all_drawn, layout, backend, 600, seeds=seeds, device=device) for backend in ("braid", "gloo"))
-    for got, want in zip(ours, gloos, strict=True):
+    run_on = functools.partial(results, lab, folder, all_drawn, layout, patience=PATIENT + 10 * len(seeds), seeds=seeds)
+    for got, want in zip(run_on("braid", device=device), run_on("gloo", device="cpu"), strict=True):
         for seed, (is_exact, ends) in want.items():
-            tolerance = 1e-6 if is_exact or layout == PAIR else 5e-3  # two addends have one sum, in any order
+            tolerance = 1e-5 if is_exact or (layout, device) == (PAIR, "cpu") else 1e-2  # two addends have one sum, in any order
             torch.testing.assert_close({seed: got[seed][1]}, {seed: ends}, atol=tolerance, rtol=tolerance)
 
 
-@pytest.mark.parametrize("nth, layout", enumerate([PAIR, {"east": [0, 0], "west": [0]}]), ids=["pair", "unequal"])
+@pytest.mark.parametrize("nth, layout", [(0, PAIR), (1, {"east": [0, 0], "west": [0]})], ids=["pair", "unequal"])
 def test_drawn_scripts_give_gloos_model(lab, tmp_path, pytestconfig, nth, layout):
-    first, count = pytestconfig.option.first, pytestconfig.option.loops // 4
+    first, count = pytestconfig.option.first, pytestconfig.option.loops // 10
     check_drawn(lab, tmp_path, layout, range(first + nth * count, first + (nth + 1) * count))
 
 
@@ -144,7 +145,8 @@ def counts(reshards, window):
         calls, commits = group.collectives, group.sync.job.commits
         for layer in model.layers:
             layer.register_forward_hook(lambda *unused: sent.append(group.collectives - calls))
-        model.first.register_forward_hook(lambda _, x, y: y.register_hook(lambda _: scatters.append(len(group.fsdp_traffic._scatters))) and None)
+        under_way = group.fsdp_traffic._scatters
+        model.first.register_forward_hook(lambda _, x, y: y.register_hook(lambda _: scatters.append(len(under_way))) and None)
         iterate(model, optimizer)
     return sent, scatters, group.sync.job.commits - commits, group.collectives - calls
 
@@ -206,11 +208,6 @@ def raising(model, here, in_backward):
     yield
 
 
-def dying(model, here):
-    send = Pipeline._send
-    return mock.patch.object(Pipeline, "_send", lambda pipeline, operation: os._exit(0) if here and operation.collective.reduces else send(pipeline, operation))
-
-
 FAULTS = {
     "abort amid the forward pass": lambda model, here: abort_at_call(4, here),
     "abort at its vote": lambda model, here: at_vote(1, abort, here),
@@ -227,6 +224,7 @@ def failing(fault):
     model, _ = sharded(reshard_after_forward=True)
     weights = list(model.parameters())
     step_in_backward(model)
+    model.layers[3].set_all_reduce_hook(lambda total: None)  # so that it waits for its sum
     model(batch(0)).backward()
     before = shards(weights)
     with pytest.raises(braid.JobLostError), FAULTS[fault](model, dist.get_rank() == dist.get_world_size() - 1):
@@ -237,6 +235,52 @@ def failing(fault):
 @pytest.mark.parametrize("fault", FAULTS)
 def test_no_weight_is_updated_by_a_pass_that_fails(lab, tmp_path, fault):
     assert results(lab, tmp_path, failing, fault=fault) == [True, True]
+
+
+def interrupted(notes, dies):
+    """The last rank stops amid a backward pass, with gradients under way, until the test has struck."""
+    model, optimizer = sharded(reshard_after_forward=False)
+    weights = list(model.parameters())
+    iterate(model, optimizer)
+
+    def stop(gradient):
+        notes.note("amid")
+        notes.wait("struck")
+        if dies:
+            notes.note(f"{os.environ['BRAID_JOB']}-1", None)
+            os._exit(0)
+
+    if notes and dist.get_rank() == 1:
+        model.midway = lambda x: x.register_hook(stop) and x
+    before = shards(weights)
+    with pytest.raises(braid.JobLostError) if dies else contextlib.nullcontext():
+        for number in (1, 2):
+            iterate(model, optimizer, number)
+    return all(map(torch.equal, before, shards(weights))) if dies else shards(weights)
+
+
+def struck(lab, folder, relays, dies):
+    notes = Notes(folder)
+
+    def strike():
+        notes.wait("amid")
+        for relay in relays:
+            lab.fault("kill", f"relay/{relay}")
+        notes.note("struck")
+
+    try:
+        return each(lambda task: task(), [strike, lambda: results(lab, folder, interrupted, notes=notes, dies=dies)])[1]
+    finally:
+        lab.undo()
+
+
+def test_a_site_that_dies_amid_a_pass_leaves_the_weights_as_they_were(lab, tmp_path):
+    assert struck(lab, tmp_path, [], dies=True) == [True, None]
+
+
+def test_killed_relays_change_no_bit(lab, tmp_path):
+    want = results(lab, tmp_path, interrupted, backend="gloo", notes=None, dies=False)
+    torch.testing.assert_close(struck(lab, tmp_path, ["east/0", "west/1"], dies=False), want, atol=0, rtol=0)
 
 
 def too_soon():

@@ -13,6 +13,8 @@ from .groups import Work, native_groups, wrap
 from .stack import callers
 from .trainers import WhenImported
 
+_STAND_IN = -1  # the key of no hook of PyTorch's
+
 
 def calling_fsdp() -> Any:
     """The group of parameters for which FSDP2 has made the torch.distributed call that is under way, or None."""
@@ -68,6 +70,7 @@ class Scatter(NamedTuple):
     op: Any
     divisor: float | None
     parameters: list[Any]
+    numbers: list[int]  # their places in the unit
     lengths: list[int]
 
 
@@ -123,7 +126,7 @@ class Unit:
 
     @property
     def has_gradient_hooks(self) -> bool:
-        return any(map(gradient_hooks, self.parameters))
+        return any(key != _STAND_IN for param in self.parameters for key in gradient_hooks(param))
 
     @property
     def has_all_reduce_hook(self) -> bool:
@@ -212,7 +215,7 @@ class Unit:
         return True
 
     def gather_inputs(self) -> list[torch.Tensor]:
-        """What its all-gather would send now. None if it is gathered, or if a tensor's own code would have to run."""
+        """What its all-gather would send now. Nothing if it is gathered, or if a tensor's own code would have to run."""
         from torch.distributed.fsdp._fully_shard._fsdp_collectives import _get_param_all_gather_inputs
 
         params = self._group.fsdp_params
@@ -267,26 +270,35 @@ class Unit:
 
     @contextmanager
     def withholding_scatter(self) -> Iterator[list[Scatter]]:
-        """Meanwhile its reduce-scatter is only noted in the list, and its gradients' hooks do not run."""
+        """Meanwhile its reduce-scatter is only noted in the list."""
         asked: list[Scatter] = []
 
         def note(output_tensor: torch.Tensor, input_tensor: torch.Tensor, group: Any, op: Any) -> None:
             reduce = next(frame.f_locals for frame in callers() if frame.f_code.co_name == "foreach_reduce")
-            parameters = [param.sharded_param for param in reduce["fsdp_params"]]
-            lengths = [size.numel() // group.size() for size in reduce["padded_unsharded_sizes"]]
-            asked.append(Scatter(output_tensor, input_tensor, op, reduce["postdivide_factor"], parameters, lengths))
+            params, lengths = reduce["fsdp_params"], [size.numel() // group.size() for size in reduce["padded_unsharded_sizes"]]
+            parameters, numbers = [param.sharded_param for param in params], list(map(self._group.fsdp_params.index, params))
+            asked.append(Scatter(output_tensor, input_tensor, op, reduce["postdivide_factor"], parameters, numbers, lengths))
 
         default = self._group._reduce_scatter_comm
         note.allocate = default.allocate  # type: ignore[attr-defined]
-        hooks = [(own, dict(own)) for own in map(gradient_hooks, self.parameters)]
         try:
             self._group._reduce_scatter_comm = note
-            for own, _ in hooks:
-                own.clear()
             yield asked
         finally:
             self._group._reduce_scatter_comm = default
+
+    @contextmanager
+    def diverting_hooks(self, stand_in: Callable[[Any], None]) -> Iterator[None]:
+        """Meanwhile it is called in the place of any parameter's gradient_hooks()."""
+        hooks = [(own, dict(own)) for own in map(gradient_hooks, self.parameters) if own]
+        try:
+            for own, _ in hooks:
+                own.clear()
+                own[_STAND_IN] = stand_in
+            yield
+        finally:
             for own, saved in hooks:
+                own.pop(_STAND_IN, None)
                 own.update(saved)
 
     def replace_default(self, collective: str, replacement: Callable[[Any], Any]) -> None:

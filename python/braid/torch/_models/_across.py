@@ -10,6 +10,7 @@ import functools
 import itertools
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -33,7 +34,7 @@ Tensor = torch.Tensor
 # It fills 10 Gbit/s over a round trip of 200 ms.
 _WINDOW = 256 << 20
 
-_HOOK_TOO_SOON = "a gradient's hook would run before its sum has committed: step the optimizer after backward(), and after any commit()"
+_HOOK_TOO_SOON = "a gradient's hook would run before its sum has committed: step the optimizer after backward() and commit()"
 _STALE = (
     "a layer's sharded weights were changed through .data, or by a fused kernel, after the pass had sent for them: "
     "change them between passes, or set BRAID_PREFETCH=0"
@@ -73,7 +74,7 @@ class _Early(NamedTuple):
 
 
 class Traffic:
-    """What one group has under way for FSDP2. Which calls it makes depends only on those that FSDP2 has, so all ranks make the same."""
+    """What one group has under way for FSDP2. Its calls follow from FSDP2's alone, so all ranks make the same."""
 
     def __init__(self, sync: Sync, calls: Calls, size: int, start: Callable[[Collective], Work]) -> None:
         self.sync, self.numbers = sync, itertools.count()
@@ -137,8 +138,9 @@ class Traffic:
             self._seen[0].plans[self._kind] = self._seen[1:]
         self._kind, self._seen, self._plan, self._early = None, [], [], {}
 
-    def scatter(self, name: str, asked: Scatter, shares: Sequence[Any]) -> None:
-        """``shares`` are the gradients that FSDP2 has made of a total that it never got. Have the true ones written there."""
+    def scatter(self, name: str, asked: Scatter, made: dict[Tensor, Any]) -> None:
+        """FSDP2 has ``made`` its parameters' gradients of a total that it never got. Have the true ones written there."""
+        shares = [made[parameter] for parameter in asked.parameters]
         scatters, outputs = self._scatters, [share.to_local() for share in shares]
         while len(scatters) > 1 and sum(size for _, size in scatters) + asked.packed.nbytes > _WINDOW:
             scatters.popleft()[0].wait()
@@ -148,7 +150,7 @@ class Traffic:
             return [part[: output.numel()] for part, output in zip(parts, outputs, strict=True)]
 
         total = self._calls.reduce_scatter_single(asked.total, asked.packed, Options(asked.op).reduction)
-        work = self._start(replace(total.then("unpacked", outputs, unpack), spoils=True, subject=name))
+        work = self._start(replace(total.then("unpacked", outputs, unpack), spoils=True, subject=f"{name} {asked.numbers}"))
         scatters.append((work, asked.packed.nbytes))
         after_outermost_pass(lambda has_raised: scatters.clear())
         self.sync.add_to_gradients(work, asked.parameters, shares)
@@ -169,31 +171,25 @@ class ShardedAcrossSites(Sharded):
 
     def _post_backward(self, unit: Unit, traffic: Traffic | None, name: str) -> None:
         self.enter_backward(unit)
-        if traffic and in_backward() and unit.only_scatters:
-            self._scatter(unit, traffic, name)
-        else:
-            unit.post_backward(unit.replicas)
+        with unit.diverting_hooks(self._put_off_hooks) if in_backward() else nullcontext():
+            if traffic and in_backward() and unit.only_scatters:
+                with unit.withholding_scatter() as asked:
+                    take_shares(unit, None, lambda *made: traffic.scatter(name, asked[0], dict(zip(*made, strict=True))))
+            else:
+                unit.post_backward(unit.replicas)
         self.leave_backward(unit)
         if not unit.holds_back and self._sync.last_attempt is not None and in_backward():
             self.passes.expect_gradients()
 
-    def _scatter(self, unit: Unit, traffic: Traffic, name: str) -> None:
-        def send(parameters: Sequence[Tensor], shares: Sequence[Tensor]) -> None:
-            share_of = dict(zip(parameters, shares, strict=True))
-            subject = f"{name} {[parameter in share_of for parameter in unit.parameters]}"
-            traffic.scatter(subject, asked[0], [share_of[parameter] for parameter in asked[0].parameters])
-
-        with unit.withholding_scatter() as asked:
-            take_shares(unit, None, send)
-        for parameter in filter(gradient_hooks, asked[0].parameters if asked else []):
-            if parameter in self._hooked or not after_outermost_pass(functools.partial(self._run_hooks, parameter, traffic.sync)):
-                raise ValueError(_HOOK_TOO_SOON)
-            self._hooked.add(parameter)
+    def _put_off_hooks(self, parameter: Tensor) -> None:
+        if parameter in self._hooked or not after_outermost_pass(functools.partial(self._run_hooks, parameter)):
+            raise ValueError(_HOOK_TOO_SOON)
+        self._hooked.add(parameter)
 
     @torch.no_grad()
-    def _run_hooks(self, parameter: Tensor, sync: Sync, has_raised: bool) -> None:
+    def _run_hooks(self, parameter: Tensor, has_raised: bool) -> None:
         self._hooked.discard(parameter)
-        if not has_raised and sync.is_open():
+        if not has_raised and self._sync.is_open():
             raise ValueError(_HOOK_TOO_SOON)
         for hook in [] if has_raised else list(gradient_hooks(parameter).values()):
             hook(parameter)

@@ -37,7 +37,7 @@ MODELS = ./internal/host/.../model
 TIMELESS = . ./internal/lab/stage $(SIM) $(MODELS) ./internal/host/commit ./internal/host/commit/fixed ./internal/host/commit/elastic ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
 TIMED = $(filter-out $(shell go list $(TIMELESS)),$(shell go list ./...))
 
-.PHONY: help build dist image deploy-check demo example test unit unit-timeless unit-timed race race-timeless race-timed race-sim sim models corpus e2e e2e-chaos e2e-lab chaos audit soak racks python programs loops lint lint-go lint-python portable fuzz bench bench-torch bench-small bench-queued bench-site bench-gpu loss-curves diloco-curves peers chart venv venv-oldest pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit unit-timeless unit-timed race race-timeless race-timed race-sim sim models corpus e2e e2e-chaos e2e-lab chaos audit soak racks python programs loops lint lint-go lint-python portable fuzz bench bench-torch bench-small bench-queued bench-zero bench-site bench-gpu loss-curves diloco-curves peers chart venv venv-oldest pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -159,6 +159,9 @@ bench-small: build venv ## Time small calls on links of 100 ms, on Braid and on 
 
 bench-queued: build venv ## Time queued asynchronous calls against one step of the same bytes (two minutes)
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/queued.py
+
+bench-zero: build venv ## Time FSDP2 sharded across sites against DDP (two minutes)
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/zero.py
 
 bench-site: build venv ## Time the work inside a site, and a real model on six sites of eight ranks (ten minutes)
 	for name in in_site fanout real_model; do BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/$$name.py || exit; done

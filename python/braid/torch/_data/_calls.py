@@ -59,7 +59,7 @@ class Calls:
     def __init__(self, rank: int, places: list[tuple[int, int]], elastic: bool) -> None:
         self._rank, self._size, self._places = rank, len(places), places
         self._sites = len({site for site, _ in places})
-        self._pairwise = Pairwise(rank, places) if not elastic and Pairwise.suits(places) else None
+        self._pairwise = Pairwise(rank, places) if not elastic and self._sites > 1 else None
 
     def all_reduce(self, tensors: Sequence[Tensor], op: Reduction) -> Collective:
         _check_alike("all_reduce", tensors)
@@ -80,15 +80,15 @@ class Calls:
     def reduce_scatter(self, output: Tensor, inputs: Sequence[Tensor], op: Reduction) -> Collective:
         if len(inputs) != self._size or inputs[self._rank].numel() != output.numel() or inputs[0].dtype != output.dtype:
             raise ValueError(f"reduce_scatter needs {self._size} tensors of {output.dtype}, this rank's with {output.numel()} elements")
-        if self._pairwise and not _averages_integers(output, op) and len(set(lengths(inputs))) == 1:
+        if (pairwise := self._scattering(output, op)) and len(set(lengths(inputs))) == 1:
             _check_alike("reduce_scatter", inputs)
-            return self._pairwise.reduce_scatter(output, inputs, op)
+            return pairwise.reduce_scatter(output, inputs, op)
         return self.all_reduce(inputs, op).then("scattered", [output], lambda *totals: [totals[self._rank]])
 
     def reduce_scatter_single(self, output: Tensor, whole: Tensor, op: Reduction) -> Collective:
         _check_whole("reduce_scatter", whole, self._size, output)
-        if self._pairwise and not _averages_integers(output, op):
-            return self._pairwise.reduce_scatter(output, [whole], op)
+        if pairwise := self._scattering(output, op):
+            return pairwise.reduce_scatter(output, [whole], op)
         return self.all_reduce([whole], op).then("scattered", [output], self._own_part)
 
     def broadcast(self, tensor: Tensor, root: int, alone: bool) -> list[Collective]:
@@ -166,6 +166,10 @@ class Calls:
         if len(sizes) != self._size or sum(sizes) != len(tensor):
             raise ValueError(f"all_to_all_single needs {self._size} split sizes that add up to {len(tensor)}, not {sizes}")
         return tensor.detach().split(sizes)
+
+    def _scattering(self, output: Tensor, op: Reduction) -> Pairwise | None:
+        """An all-reduce sends twice the bytes of a reduce-scatter, but no padding."""
+        return self._pairwise if self._pairwise and self._pairwise.padding < 2 and not _averages_integers(output, op) else None
 
     def _place(self, root: int) -> tuple[int, int]:
         if not 0 <= root < self._size:

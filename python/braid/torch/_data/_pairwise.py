@@ -1,12 +1,13 @@
 """The collectives whose results go to one rank, with no more bytes between the sites than they need.
 
-They are for a fixed job whose sites have equally many ranks, so that each rank carries one shard. Any other makes
-them of the collectives that give every site the whole.
+They are for a fixed job. Any other makes them of the collectives that give every site the whole.
+A site with fewer ranks than shards has zeros in the place of those that it lacks.
 """
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import torch
@@ -26,15 +27,15 @@ class Pairwise:
         self._rank, self._places, self._ranks = rank, places, {place: rank for rank, place in enumerate(places)}
         self._site, self._local = places[rank]
         self._sites = len({site for site, _ in places})
-        self._per_site = len(places) // self._sites
-
-    @staticmethod
-    def suits(places: list[tuple[int, int]]) -> bool:
-        sites = len({site for site, _ in places})
-        return sites > 1 and set(places) == {(site, local) for site in range(sites) for local in range(len(places) // sites)}
+        self._per_site = 1 + max(local for _, local in places)  # at the largest
+        self.padding = self._sites * self._per_site / len(places)  # the times that it multiplies the bytes
 
     def _at(self, site: int) -> list[int]:
-        return [self._ranks[site, local] for local in range(self._per_site)]
+        return [self._ranks[site, local] for local in range(self._per_site) if (site, local) in self._ranks]
+
+    def _padded(self, parts: Sequence[Tensor], places: Iterable[tuple[int, int]]) -> list[Tensor]:
+        """The parts, which are by rank, in the order of the places."""
+        return [parts[self._ranks[place]] if place in self._ranks else torch.zeros_like(parts[0]) for place in places]
 
     def reduce(self, tensor: Tensor, op: Reduction, root: int) -> Collective:
         everywhere, root_site = _collectives.all_reduce([tensor], op), self._places[root][0]
@@ -51,11 +52,11 @@ class Pairwise:
 
     def reduce_scatter(self, output: Tensor, inputs: Sequence[Tensor], op: Reduction) -> Collective:
         """The inputs, end to end, have an equal part for each rank. A shard is made of the parts of one rank at every site."""
-        by_shard = [self._ranks[site, local] for local in range(self._per_site) for site in range(self._sites)]
+        by_shard = [(site, local) for local in range(self._per_site) for site in range(self._sites)]
 
         def prepare(site: Channel) -> list[Transfer]:
-            parts = flatten(inputs).view(len(by_shard), output.numel())
-            everywhere = _collectives.all_reduce([parts[rank] for rank in by_shard], op)
+            parts = flatten(inputs).view(len(self._places), output.numel()).unbind()
+            everywhere = _collectives.all_reduce(self._padded(parts, by_shard), op)
             return [replace(t, kind="reduce_scatter", result=t.result // self._sites) for t in _all(everywhere, site)]
 
         def finish(site: Channel, own: Sequence[Tensor]) -> list[Tensor]:
@@ -70,7 +71,8 @@ class Pairwise:
         arriving = self._sites * size * (root_site == self._site)
 
         def prepare(site: Channel) -> list[Transfer]:
-            return [Transfer("gather", flatten([tensor]), arriving, {"root": root_site})]
+            rows = [flatten([tensor]) if shard == self._local else tensor.new_zeros(size) for shard in site.mine]
+            return [Transfer("gather", row, arriving, {"root": root_site}) for row in rows]
 
         def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
             return self._by_rank(site, arrived, size) if root_site == self._site else []
@@ -81,12 +83,12 @@ class Pairwise:
         (root_site, carrier), size = self._places[root], self._per_site * output.numel()
 
         def prepare(site: Channel) -> list[Transfer | None]:
-            parts = [inputs[rank] for to in range(self._sites) for rank in self._at(to) if root == self._rank]
-            source = flatten(parts) if parts else output.new_empty(0)
-            return [Transfer("scatter", source, size, {"root": root_site}) if self._local == carrier else None]
+            places = itertools.product(range(self._sites), range(self._per_site))
+            source = flatten(self._padded(inputs, places)) if root == self._rank else output.new_empty(0)
+            return [Transfer("scatter", source, size, {"root": root_site}) if shard == carrier else None for shard in site.mine]
 
         def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
-            ours = site.broadcast(arrived[0] if arrived else output.new_empty(size), carrier)
+            ours = site.broadcast(arrived[0] if arrived else output.new_empty(size), carrier % site.size)
             return [ours.view(self._per_site, output.numel())[self._local]]
 
         return Collective(f"scatter {root} {size} {_describe(output)}", inputs, [output], prepare, finish)
@@ -96,6 +98,8 @@ class Pairwise:
 
         What a rank has for one site is padded to the most that any rank has for any site.
         """
+        if self.padding > 1:
+            return self._all_to_all_by_sites(inputs, table)
 
         def block() -> int:
             return max(int(table[:, self._at(to)].sum(1).max()) for to in range(self._sites))
@@ -111,6 +115,36 @@ class Pairwise:
             starts, counts = table[:, self._at(self._site)[: self._local]].sum(1).tolist(), table[:, self._rank].tolist()
             rows = self._by_rank(site, arrived, block())
             return [row[start : start + count] for row, start, count in zip(rows, starts, counts)]
+
+        return Collective(f"all_to_all {_describe(inputs[0])}", [*inputs, table], [], prepare, finish)
+
+    def _all_to_all_by_sites(self, inputs: Sequence[Tensor], table: Tensor) -> Collective:
+        """For unequal sites. All that one has for another is one row, of which each shard carries an equal block."""
+        ranks, rows = [self._at(site) for site in range(self._sites)], []  # this site's, for each
+
+        def counts(source: int, to: int) -> Tensor:
+            return table[ranks[source]][:, ranks[to]]
+
+        def block() -> int:
+            return -(-max(int(counts(*pair).sum()) for pair in itertools.permutations(range(self._sites), 2)) // self._per_site)
+
+        def prepare(site: Channel) -> list[Transfer]:
+            sent, size = table[ranks[self._site]], block()
+            parts = site.by_ranks().all_gather([flatten(inputs)], sent.sum(1).tolist()).split(sent.flatten().tolist())
+            rows[:] = [torch.cat([parts[i * len(table) + rank] for i in range(len(sent)) for rank in theirs]) for theirs in ranks]
+            padded = rows[0].new_zeros(self._sites, self._per_site, size)
+            for to in set(range(self._sites)) - {self._site}:
+                padded[to].view(-1)[: len(rows[to])] = rows[to]
+            return [Transfer("all_to_all", flatten([padded[:, shard]]), self._sites * size) for shard in site.mine]
+
+        def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
+            size, mine = len(arrived[0]), {}
+            blocks = site.all_gather(arrived, [size] * self._per_site).view(self._per_site, self._sites, size // self._sites)
+            for source, senders in enumerate(ranks):
+                row = rows[source] if source == self._site else blocks[:, source].flatten()
+                sizes = counts(source, self._site).flatten().tolist()
+                mine.update(zip(senders, row[: sum(sizes)].split(sizes)[self._local :: site.size], strict=True))
+            return [mine[rank] for rank in range(len(table))]
 
         return Collective(f"all_to_all {_describe(inputs[0])}", [*inputs, table], [], prepare, finish)
 

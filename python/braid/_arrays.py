@@ -75,7 +75,9 @@ def _filled(empty: dict[Any, Tree], keys: list[Any], items: list[Tree]) -> Tree:
     return empty
 
 
-def flatten(tree: Tree, writable: bool = False) -> tuple[dict[str, Array], Callable[[dict[str, Array]], Tree]]:
+def flatten(
+    tree: Tree, writable: bool = False, convert: Callable[[Any, bool], Array] = as_array
+) -> tuple[dict[str, Array], Callable[[dict[str, Array]], Tree]]:
     """Its arrays by path, and what puts others in their places. They are sorted, since sites may fill their dicts in any order."""
     leaves: dict[str, Array] = {}
 
@@ -85,7 +87,7 @@ def flatten(tree: Tree, writable: bool = False) -> tuple[dict[str, Array], Calla
             return lambda others: make([part(others) for part in parts])
         if path in leaves:
             raise ValueError(f"two keys print as {path}, so other sites could not tell them apart: use strings or numbers")
-        leaves[path] = as_array(node, writable)
+        leaves[path] = convert(node, writable)
         return operator.itemgetter(path)
 
     rebuild = walk(tree, "")

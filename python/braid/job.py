@@ -247,7 +247,17 @@ class Job:
         return self._step
 
     def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Tree:
-        return self._alone(lambda step: step.all_reduce(array, op, out=out, bf16=bf16))
+        """It also takes JAX's arrays that are sharded over processes, or inside jit, and gives those back as they were sharded."""
+
+        def reduce(tree: Tree, label: str = "") -> Tree:
+            return self._alone(lambda step: step.all_reduce(tree, op, out=out, bf16=bf16), label)
+
+        if out is None and sys.modules.get("jax") and not isinstance(array, np.ndarray):
+            from . import _jax
+
+            if (total := _jax.all_reduce(array, reduce, lambda: self.timeout)) is not None:
+                return total
+        return reduce(array)
 
     def reduce_scatter(self, array: Tree, op: Reduction = "sum", *, bf16: bool = False) -> Tree:
         return self._alone(lambda step: step.reduce_scatter(array, op, bf16=bf16))
@@ -404,12 +414,14 @@ class Job:
             self._connection.close(goodbye=False)
         self.close()
 
-    def _alone(self, start: Callable[[Step], Handle]) -> Array:
+    def _alone(self, start: Callable[[Step], Handle], label: str = "") -> Array:
         """Take a step of one operation."""
         step = self.step()
         try:
             with step:
                 handle = start(step)
+                if label:
+                    step.label(label)
         except InDoubtError as doubt:
             doubt._value = handle._value
             raise

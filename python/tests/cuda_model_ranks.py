@@ -77,6 +77,10 @@ def large_gradients_are_right_beside_kernels(sharded):
             torch.testing.assert_close(got.to_local() if sharded else got, want.chunk(2)[RANK % 2] if sharded else want)
 
 
+def adding_zero(layer, x):
+    return x + ((layer.weight - layer.weight.detach()) * layer.gradient(x.detach())).sum()
+
+
 def large_layers_are_right_across_sites(reshards):
     """Their weights are sent for early, and must be the latest."""
     layers, mesh, wrong = nn.Sequential(*map(Layer, range(6))), init_device_mesh(DEVICE, (WORLD,)), []
@@ -88,7 +92,7 @@ def large_layers_are_right_across_sites(reshards):
         layers.zero_grad()
         for layer in layers:
             layer.weight.detach().fill_(iteration + layer.number)
-        with mock.patch.object(Layer, "forward", lambda layer, x: x + ((layer.weight - layer.weight.detach()) * layer.gradient(x.detach())).sum()):
+        with mock.patch.object(Layer, "forward", adding_zero):
             layers(torch.tensor(2.0 * RANK + iteration, device=DEVICE, requires_grad=True)).backward()
         for layer in layers:
             torch.testing.assert_close(layer.weight.grad.to_local(), layer.gradient(WORLD - 1.0 + iteration).chunk(WORLD)[RANK])

@@ -30,7 +30,7 @@ def all_reduce(tree: Tree, reduce: Reduce, timeout: Callable[[], float]) -> Tree
     leaves, rebuild = flatten(tree, convert=lambda leaf, writable: leaf)
     if any(isinstance(leaf, jax.core.Tracer) for leaf in leaves.values()):
         return rebuild(_in_jit({path: jax.numpy.asarray(leaf) for path, leaf in leaves.items()}, reduce, timeout))
-    wide = {path: leaf for path, leaf in leaves.items() if isinstance(leaf, jax.Array) and not leaf.is_fully_addressable}
+    wide: Leaves = {path: leaf for path, leaf in leaves.items() if isinstance(leaf, jax.Array) and not leaf.is_fully_addressable}
     if not wide:
         return None
     jax.effects_barrier()  # a jitted function that has returned may have yet to take its steps

@@ -83,7 +83,7 @@ class Unit:
         self.modules = state._modules
         self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
         self.replicas = getattr(group.mesh_info, "replicate_process_group", None)
-        self.shards = getattr(group.mesh_info, "shard_process_group", None)
+        self.shards: Any = getattr(group.mesh_info, "shard_process_group", None)
         self.device = group.device
 
     @classmethod

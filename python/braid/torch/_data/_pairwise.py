@@ -120,7 +120,8 @@ class Pairwise:
 
     def _all_to_all_by_sites(self, inputs: Sequence[Tensor], table: Tensor) -> Collective:
         """For unequal sites. All that one has for another is one row, of which each shard carries an equal block."""
-        ranks, rows = [self._at(site) for site in range(self._sites)], []  # this site's, for each
+        ranks = [self._at(site) for site in range(self._sites)]
+        rows: list[Tensor] = []  # this site's, for each
 
         def counts(source: int, to: int) -> Tensor:
             return table[ranks[source]][:, ranks[to]]
@@ -138,7 +139,8 @@ class Pairwise:
             return [Transfer("all_to_all", flatten([padded[:, shard]]), self._sites * size) for shard in site.mine]
 
         def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
-            size, mine = len(arrived[0]), {}
+            size = len(arrived[0])
+            mine: dict[int, Tensor] = {}
             blocks = site.all_gather(arrived, [size] * self._per_site).view(self._per_site, self._sites, size // self._sites)
             for source, senders in enumerate(ranks):
                 row = rows[source] if source == self._site else blocks[:, source].flatten()

@@ -173,6 +173,12 @@ func (c *Conn) SetBackground(background bool) {
 	c.endpoint.driver.Do(func(time.Time) { c.stream.SetBackground(background) })
 }
 
+// SetName gives what this end writes the weight that the cluster file's shares have for a stream of that name.
+// All streams of one name share it. With no such rule nothing changes.
+func (c *Conn) SetName(name string) {
+	c.endpoint.driver.Do(func(time.Time) { c.stream.SetName(name) })
+}
+
 // Forgo keeps [Endpoint.Shutdown] from reporting this stream's bytes as lost, if the far end goes without them. Call it before Close.
 func (c *Conn) Forgo() { c.endpoint.driver.Do(c.stream.Forgo) }
 

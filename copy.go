@@ -54,7 +54,7 @@ func (e *Endpoint) Copy(ctx context.Context, fsys fs.FS, name string, targets []
 	e.driver.Do(func(time.Time) {
 		c.hosts, err = e.resolveTargets(targets)
 		if err == nil {
-			c.object, c.invitation, err = e.originateLocked(source, source.Size())
+			c.object, c.invitation, err = e.originateLocked(source, source.Size(), partyOfCopy(targets))
 		}
 	})
 	if err != nil {
@@ -95,6 +95,15 @@ func (t Target) pathOf(name string) string {
 		return path.Join(clean, path.Base(name))
 	}
 	return path.Clean(t.Path)
+}
+
+// partyOfCopy goes by the offered folder of the first target.
+func partyOfCopy(targets []Target) mesh.Party {
+	if len(targets) == 0 {
+		return mesh.Party{}
+	}
+	folder, _, _ := strings.Cut(path.Clean(targets[0].Path), "/")
+	return mesh.Party{Kind: mesh.CopyParty, Name: folder}
 }
 
 // resolveTargets needs the endpoint locked.

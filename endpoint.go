@@ -143,6 +143,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed)), Credentials: e.credentials()}, e.names[:], time.Now())
 	e.core.SetRelaysOfSites(c.RelaysOfSites())
+	e.core.Parties.SetRules(c.Rules())
 	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
 	e.core.AddStatuses = e.addStatusesLocked
@@ -213,6 +214,7 @@ func (e *Endpoint) connect() {
 				e.core.Access.SetRelays(c.RelayIDs(e.node.SiteID()))
 				e.core.SetRelaysOfSites(c.RelaysOfSites())
 				e.core.SetHosts(c.HostCounts())
+				e.core.Parties.SetRules(c.Rules())
 				e.names.Learn(c.Numbering())
 				e.core.Collectives.Learn(e.names)
 				e.core.Access.Revision, e.cluster = c.Revision, c

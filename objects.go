@@ -47,6 +47,7 @@ type invitation struct {
 	ID    uint64      `json:"id"`
 	Size  int         `json:"size"`
 	Peers []mesh.Host `json:"peers"`
+	Party mesh.Party  `json:"party,omitzero"`
 
 	Version uint64 `json:"version,omitempty"`
 	Error   string `json:"error,omitempty"` // why that version cannot be had
@@ -170,13 +171,13 @@ func checkObjectSize(size int64) error {
 }
 
 // originateLocked makes this host the origin of a new object.
-func (e *Endpoint) originateLocked(r io.ReaderAt, size int64) (*transfer.Object, invitation, error) {
+func (e *Endpoint) originateLocked(r io.ReaderAt, size int64, party mesh.Party) (*transfer.Object, invitation, error) {
 	if err := checkObjectSize(size); err != nil {
 		return nil, invitation{}, err
 	}
-	i := invitation{ID: rand.Uint64() | 1, Size: int(size)}
+	i := invitation{ID: rand.Uint64() | 1, Size: int(size), Party: party}
 	o := e.core.Collectives.Transfers().Offer(i.ID, r, i.Size)
-	o.Notify = e.objects.changed.send
+	o.Notify, o.Party = e.objects.changed.send, party
 	return o, i, nil
 }
 
@@ -266,7 +267,7 @@ func (t *talk) fetch(ctx context.Context, i invitation, into Storage, kept []tra
 			if twin == nil && t.peer != e.core.Self() {
 				peers := slices.DeleteFunc(i.Peers, func(h mesh.Host) bool { return int(h.Site) >= len(hosts) || int(h.ID) >= hosts[h.Site] })
 				own = service.Receive(now, i.ID, into, i.Size, t.peer, peers, kept)
-				own.Notify = e.objects.changed.send
+				own.Notify, own.Party = e.objects.changed.send, i.Party
 			}
 		})
 		t.object.Store(cmp.Or(own, twin))

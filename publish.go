@@ -116,7 +116,7 @@ func (e *Endpoint) PublishFrom(name string, number uint64, data io.ReaderAt, siz
 	defer e.driver.Unlock()
 	p := &publication{data: data, users: 1}
 	if err == nil {
-		p.object, p.invitation, err = e.originateLocked(data, size)
+		p.object, p.invitation, err = e.originateLocked(data, size, mesh.Party{Kind: mesh.VersionParty, Name: name})
 	}
 	if err != nil {
 		return fmt.Errorf("publish %q: %w", name, err)

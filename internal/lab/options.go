@@ -129,7 +129,7 @@ func (s *Setup) clusterOptions(sc *scenario.Scenario) cluster.Options {
 		Scenario: sc, Network: s.Network, Name: s.Name, Binary: s.Binary, LogDir: s.LogDir,
 		Configure: func(file *config.Cluster) {
 			file.Paths, file.Lanes, file.LaneMbps = s.Paths, s.Lanes, s.LaneMbps
-			file.MaxSlowdown = sc.MaxSlowdown
+			file.MaxSlowdown, file.Shares = sc.MaxSlowdown, sc.Shares
 			for _, link := range sc.Links {
 				limit := config.Cap{From: link.From, To: link.To, Share: s.Share}
 				if link.CostPerGB > 0 {

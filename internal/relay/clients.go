@@ -59,6 +59,47 @@ type account struct {
 	untold   int // bytes released since the last status
 	queued   int
 	used     time.Time
+	uses     [wire.Classes]use
+}
+
+// use is the party that a client is sending for in one class. It is nil once that has gone quiet.
+type use struct {
+	party  *party
+	queued int
+	used   time.Time
+}
+
+// spend notes a chunk that a client has spent credit on.
+func (c *Client) spend(now time.Time, o *Outlet, p *party, f *wire.Frame) {
+	a := &c.accounts[o.to]
+	if a.queued == 0 && now.Sub(a.used) >= senderLife {
+		o.senders++
+	}
+	u := &a.uses[f.Class()]
+	if u.party == nil {
+		p.senders++
+		a.untold = maxQueued // so that it learns its true share with its first credit
+	}
+	a.queued, u.queued = a.queued+len(f.B), u.queued+len(f.B)
+	a.used, u.used, u.party, c.sending = now, now, p, true
+}
+
+// review counts a client among the senders of a lane and of its parties, and reports whether it still is one.
+func (a *account) review(o *Outlet, lately time.Time) (sending bool) {
+	for class := range a.uses {
+		switch u := &a.uses[class]; {
+		case u.party == nil:
+		case u.queued > 0 || u.used.After(lately):
+			u.party.senders++
+			sending = true
+		default:
+			u.party = nil
+		}
+	}
+	if sending {
+		o.senders++
+	}
+	return sending
 }
 
 // Attach adds a client. A host's new connection takes its traffic from any old one.
@@ -171,17 +212,18 @@ func (fw *Forwarder) owe(now time.Time, c *Client) {
 	fw.tickBy(now.Add(access.AnswerTime))
 }
 
-// credit gives a client back the room that a frame took. It is told at once
+// credit gives a client back the room that a chunk took. It is told at once
 // when that matters to keeping the lane fed, and otherwise with the next tick.
 func (fw *Forwarder) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
-	if c == nil || f.Class() == wire.Control {
+	if c == nil {
 		return
 	}
 	a := &c.accounts[o.to]
 	a.released[f.Class()] += uint32(len(f.B))
 	a.queued -= len(f.B)
+	a.uses[f.Class()].queued -= len(f.B)
 	a.untold += len(f.B)
-	if a.untold >= access.Window(o.status())/2 {
+	if status := o.statusFor(c); a.untold >= access.Window(&status, f.Class())/2 {
 		fw.tell(now, c)
 	} else {
 		fw.owe(now, c)
@@ -199,8 +241,7 @@ func (fw *Forwarder) tell(now time.Time, c *Client) {
 		c.roll = fw.roll
 	}
 	for to, o := range fw.outlets {
-		fw.status[to] = o.status()
-		fw.status[to].Released, fw.status[to].Queued = c.accounts[to].released, uint32(c.accounts[to].queued)
+		fw.status[to] = o.statusFor(c)
 		c.accounts[to].untold = 0
 	}
 	c.told, c.owed = now, !send(c, fw.status.Frame())
@@ -233,6 +274,7 @@ func (fw *Forwarder) lanesChanged(now time.Time) {
 func (fw *Forwarder) tickClients(now time.Time) {
 	for _, o := range fw.outlets {
 		o.senders = 0
+		o.shares.deal(now)
 	}
 	lately, nextBeat := now.Add(-senderLife), drive.NextBeat(now, access.Heartbeat)
 	fw.tickBy(nextBeat)
@@ -240,10 +282,7 @@ func (fw *Forwarder) tickClients(now time.Time) {
 		if c.sending {
 			c.sending = false
 			for to := range c.accounts {
-				if a := &c.accounts[to]; a.queued > 0 || a.used.After(lately) {
-					fw.outlets[to].senders++
-					c.sending = true
-				}
+				c.sending = c.accounts[to].review(fw.outlets[to], lately) || c.sending
 			}
 		}
 		switch quiet := now.Sub(c.told); {

@@ -34,7 +34,7 @@ func TestAForwarderNeedsNoOtherPartToMoveChunks(t *testing.T) {
 	fw.FromClient(now, host, chunk(wire.Bulk, 0, here, 2))
 	fw.FromLane(now, 0, chunk(wire.Bulk, 0, 0, here, 2))
 	fw.FromLane(now, 0, chunk(wire.Bulk, 0, 0, here))
-	if queued := fw.Outlet(2).queues[wire.Bulk].Len(); queued != 2 || toHost.got[wire.KindPacket] != 1 || len(control.kinds) > 0 {
+	if queued := fw.Outlet(2).shares.next().queue.Len(); queued != 2 || toHost.got[wire.KindPacket] != 1 || len(control.kinds) > 0 {
 		t.Errorf("it queued %d, delivered %d, and handed on %v", queued, toHost.got[wire.KindPacket], control.kinds)
 	}
 

@@ -20,13 +20,10 @@ const (
 	maxWait = 400 * time.Millisecond
 	// A control frame may always wait for controlAhead bytes.
 	controlAhead = 16 << 10
-	// maxQueued bounds the memory of one lane's queue for one class of chunks,
-	// and maxControl that of its control frames.
+	// maxQueued bounds the memory of one party's queue at a lane, and twice
+	// that all of them. maxControl bounds that of its control frames.
 	maxQueued  = 16 << 20
 	maxControl = 4 << 20
-	// collectiveWeight is how many bytes of collectives go for each of bulk
-	// streams, when both wait.
-	collectiveWeight = 7
 	// adviceShare is the part of a lane that tables may take, and plans too.
 	adviceShare = 0.04
 	// returnShare is the part for tables that tell of a link's return.
@@ -38,14 +35,13 @@ type Outlet struct {
 	fw      *Forwarder
 	to      mesh.Site
 	wake    func()
-	queues  [wire.Classes]fifo.Queue[entry]
-	memory  [wire.Classes]int // of the queued frames' buffers
-	queued  int               // bytes of chunks
-	favour  int               // bytes of collectives that may go before the next of bulk; negative if more have gone
+	shares  shares
+	memory  int // of the queued chunks' buffers
+	queued  int // and their bytes
 	senders int
 
-	sidings     [wire.Classes]siding
-	asideMemory int
+	control                    fifo.Queue[entry]
+	controlMemory, asideMemory int
 
 	gossipFree, bulkyFree, planFree time.Time // until when those sent have used up their share
 
@@ -104,6 +100,13 @@ func (o *Outlet) status() wire.LaneStatus {
 		Carrying: o.carrying(), RTT: o.trip(), Loss: o.state.Loss}
 }
 
+// statusFor is status, with what concerns one client.
+func (o *Outlet) statusFor(c *Client) wire.LaneStatus {
+	s, a := o.status(), &c.accounts[o.to]
+	s.Released, s.Queued, s.Parts = a.released, uint32(a.queued), o.shares.partOf(a)
+	return s
+}
+
 // beats reports whether a frame should take this lane rather than a sibling's.
 func (o *Outlet) beats(sibling *access.Relay, class wire.Class) bool {
 	const lanHop = 5 * time.Millisecond // not worth the two copies for less
@@ -116,42 +119,52 @@ func (o *Outlet) beats(sibling *access.Relay, class wire.Class) bool {
 
 // push queues a frame. c is the client that spent credit on it, or nil.
 func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
-	fw, class, limit := o.fw, f.Class(), maxControl
-	if class != wire.Control {
-		limit = maxQueued
-		if c != nil {
-			a := &c.accounts[o.to]
-			if a.queued == 0 && now.Sub(a.used) >= senderLife {
-				o.senders++
-				a.untold = maxQueued // so that it learns its true share with its first credit
-			}
-			a.queued += len(f.B)
-			a.used, c.sending = now, true
-		}
-	}
+	fw := o.fw
 	o.noteUse(now, f)
+	switch {
+	case f.Class() != wire.Control:
+		o.pushChunk(now, f, c)
+	case !o.state.Up:
+		fw.forward(now, f)
+	case o.controlMemory >= maxControl:
+		fw.drop(now, f, Congested)
+	case !o.affords(now, f):
+		f.Release()
+	default:
+		o.controlMemory += cap(f.B)
+		o.enqueue(&o.control, entry{f, c, now})
+	}
+}
+
+func (o *Outlet) pushChunk(now time.Time, f *wire.Frame, c *Client) {
+	fw, p := o.fw, o.shares.admit(now, f.Badge(), o.Capacity())
+	if c != nil {
+		c.spend(now, o, p, f)
+	}
 	switch {
 	case !o.state.Up:
 		fw.credit(now, c, o, f)
 		fw.forward(now, f)
 	case patient(f) && o.asideMemory < maxQueued:
 		fw.credit(now, c, o, f)
-		o.pushAside(now, f)
-	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
+		o.pushAside(now, p, f)
+	case p.memory >= maxQueued, o.memory >= 2*maxQueued, f.Hop() > 0 && p.queue.Len() > 1 && float64(p.queued) > o.Capacity()*maxWait.Seconds():
 		fw.credit(now, c, o, f)
 		fw.drop(now, f, Congested)
-	case !o.affords(now, f):
-		f.Release()
 	default:
-		if class != wire.Control && o.memory[class] > maxQueued/8 { // credit counts only bytes
+		if p.memory > maxQueued/8 { // credit counts only bytes
 			f.Trim()
 		}
-		o.queues[class].Push(entry{f, c, now})
-		o.count(f, 1)
-		fw.tickBy(now.Add(busyTick))
-		if o.queues[class].Len() == 1 {
-			o.wake()
-		}
+		o.count(p, f, 1)
+		o.enqueue(&p.queue, entry{f, c, now})
+	}
+}
+
+func (o *Outlet) enqueue(q *fifo.Queue[entry], e entry) {
+	q.Push(e)
+	o.fw.tickBy(e.since.Add(busyTick))
+	if q.Len() == 1 {
+		o.wake()
 	}
 }
 
@@ -209,43 +222,44 @@ func linksUp(table mesh.Table) (up [mesh.MaxSites]mesh.SiteSet) {
 	return up
 }
 
-func (o *Outlet) count(f *wire.Frame, sign int) {
-	o.memory[f.Class()] += sign * cap(f.B)
-	if f.Class() != wire.Control {
-		o.queued += sign * len(f.B)
-		o.fw.stats.Queued += sign * len(f.B)
-	}
+func (o *Outlet) count(p *party, f *wire.Frame, sign int) {
+	p.memory, p.queued = p.memory+sign*cap(f.B), p.queued+sign*len(f.B)
+	o.memory, o.queued = o.memory+sign*cap(f.B), o.queued+sign*len(f.B)
+	o.fw.stats.Queued += sign * len(f.B)
 }
 
-func (o *Outlet) pop(now time.Time, class wire.Class) *wire.Frame {
-	e := o.queues[class].Pop()
-	o.count(e.frame, -1)
-	o.fw.credit(now, e.client, o, e.frame)
+// leave returns the frame of an entry that has left its queue.
+func (e entry) leave(now time.Time) *wire.Frame {
 	if e.frame.Hop() > 0 {
 		e.frame.AddWait(now.Sub(e.since))
 	}
 	return e.frame
 }
 
+func (o *Outlet) pop(now time.Time, p *party) *wire.Frame {
+	e := p.queue.Pop()
+	o.count(p, e.frame, -1)
+	o.fw.credit(now, e.client, o, e.frame)
+	return e.leave(now)
+}
+
+func (o *Outlet) popControl(now time.Time) *wire.Frame {
+	e := o.control.Pop()
+	o.controlMemory -= cap(e.frame.B)
+	return e.leave(now)
+}
+
 // Next implements lane.Source.
 func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	var f *wire.Frame
-	collective, bulk := o.holds(wire.Collective), o.holds(wire.Bulk)
-	switch {
-	case controlOnly || (!collective && !bulk):
-		if o.queues[wire.Control].Len() == 0 {
-			return nil
-		}
-		f = o.pop(now, wire.Control)
-	case collective && (o.favour > 0 || !bulk):
-		f = o.take(now, wire.Collective)
-		o.favour -= len(f.B)
-		if !bulk {
-			o.favour = max(o.favour, 0)
-		}
+	switch p := o.shares.next(); {
+	case p != nil && !controlOnly:
+		f = o.take(now, p)
+		o.shares.charge(p, len(f.B))
+	case o.control.Len() > 0:
+		f = o.popControl(now)
 	default:
-		f = o.take(now, wire.Bulk)
-		o.favour = min(o.favour, 0) + collectiveWeight*len(f.B)
+		return nil
 	}
 	o.fw.stats.Sent[o.to] += uint64(len(f.B))
 	return f
@@ -276,10 +290,11 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	if changed {
 		o.fw.lanesChanged(now)
 	}
-	for class := range wire.Class(wire.Classes) {
-		for !s.Up && o.holds(class) {
-			o.fw.forward(now, o.take(now, class))
-		}
+	for !s.Up && o.control.Len() > 0 {
+		o.fw.forward(now, o.popControl(now))
+	}
+	for !s.Up && o.shares.next() != nil {
+		o.fw.forward(now, o.take(now, o.shares.next()))
 	}
 	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.fw.clock.read(now), Back: o.back.Capacity,
 		Crowded: o.asideMemory > 0}
@@ -354,28 +369,27 @@ func (o *Outlet) follow(width int, pace mesh.Pace) {
 }
 
 func (o *Outlet) tick(now time.Time) {
-	for class := range wire.Class(wire.Classes) {
-		o.tickSiding(now, class)
-		q, limit := &o.queues[class], maxWait
-		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
-			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
-		}
-		for i := o.kept(class); q.Len() > max(i, 1) && now.Sub(q.At(i).since) > limit; i = o.kept(class) {
+	// On a very slow link, the loss of one acknowledgement costs half a minute.
+	limit := max(maxWait, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
+	for o.control.Len() > 1 && now.Sub(o.control.At(0).since) > limit {
+		o.fw.drop(now, o.popControl(now), Congested)
+	}
+	for _, p := range o.shares.parties {
+		o.tickSiding(now, p)
+		q := &p.queue
+		for i := kept(q); q.Len() > i && now.Sub(q.At(i).since) > maxWait; i = kept(q) {
 			for ; i > 0; i-- {
 				*q.At(i), *q.At(i - 1) = *q.At(i - 1), *q.At(i)
 			}
-			o.fw.drop(now, o.pop(now, class), Congested)
+			o.fw.drop(now, o.pop(now, p), Congested)
 		}
 	}
 }
 
-// kept returns how many of a class's oldest frames keep their places, however long they wait. One chunk does, or a slow lane would carry a stream
+// kept returns how many of a party's oldest chunks keep their places, however long they wait. One does, or a slow lane would carry a stream
 // backwards. So does another host's that has been sent again, or it would never get past a host that always has two waiting.
-func (o *Outlet) kept(class wire.Class) int {
-	switch q := &o.queues[class]; {
-	case class == wire.Control:
-		return 0
-	case q.Len() > 1 && q.At(1).client != nil && q.At(1).client != q.At(0).client && q.At(1).frame.Has(wire.Again):
+func kept(q *fifo.Queue[entry]) int {
+	if q.Len() > 1 && q.At(1).client != nil && q.At(1).client != q.At(0).client && q.At(1).frame.Has(wire.Again) {
 		return 2
 	}
 	return 1

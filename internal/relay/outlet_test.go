@@ -80,8 +80,9 @@ func TestSmallChunksOfStreamsGetTheirShareBesideCollectives(t *testing.T) {
 	o := New(Config{Sites: 2, Relays: []uint8{0}, LaneRate: 1e6, Desk: newDesk(0, 0)}, now).outlets[1]
 	o.Report(now, lane.State{Up: true})
 	sizes := [wire.Classes]int{wire.Collective: wire.ChunkSize, wire.Bulk: 100}
+	parties := [wire.Classes]mesh.Party{wire.Collective: mesh.PartyOfJob("train")}
 	offer := func(class wire.Class) {
-		o.push(now, wire.With(wire.Header{Kind: wire.KindPacket, Class: class, Route: []mesh.Site{0, 1}}, make([]byte, sizes[class])), nil)
+		o.push(now, wire.With(wire.Header{Kind: wire.KindPacket, Class: class, Badge: mesh.Rules{}.Badge(parties[class]), Route: []mesh.Site{0, 1}}, make([]byte, sizes[class])), nil)
 	}
 	offer(wire.Collective)
 	offer(wire.Bulk)
@@ -91,7 +92,7 @@ func TestSmallChunksOfStreamsGetTheirShareBesideCollectives(t *testing.T) {
 		sent[f.Class()] += len(f.B)
 		offer(f.Class())
 	}
-	if ratio := sent[wire.Collective] / sent[wire.Bulk]; ratio < collectiveWeight-1 || ratio > collectiveWeight {
+	if ratio := sent[wire.Collective] / sent[wire.Bulk]; ratio < 6 || ratio > 7 {
 		t.Errorf("%d bytes of collectives went for each of streams", ratio)
 	}
 }
@@ -102,13 +103,14 @@ func TestAllThatCreditAllowsFitsTheQueueOfAFastLane(t *testing.T) {
 		r := newRig(t)
 		o := r.Outlet(2)
 		o.pace.Capacity = 100e9 / 8
-		for number := uint64(1); o.queued < access.Window(wire.LaneStatus{Rate: o.Capacity()}); number++ {
+		for number := uint64(1); o.queued < access.Window(&wire.LaneStatus{Rate: o.Capacity()}, wire.Collective); number++ {
 			r.FromClient(r.now, r.clients[Host], wire.Clear(wire.Header{Class: wire.Collective, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: number, Payload: chunkData[:size]}))
 			if r.ports[Host].got[wire.KindBounce] > 0 {
 				t.Fatalf("chunks of %d bytes overflow it, at %d bytes", size, o.queued)
 			}
 		}
-		if p, err := wire.Open(o.queues[wire.Collective].At(o.queues[wire.Collective].Len() - 1).frame); err != nil || len(p.Payload) != size {
+		q := &o.shares.next().queue
+		if p, err := wire.Open(q.At(q.Len() - 1).frame); err != nil || len(p.Payload) != size {
 			t.Errorf("the last chunk has %d bytes of %d: %v", len(p.Payload), size, err)
 		}
 	}

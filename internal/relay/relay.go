@@ -2,7 +2,7 @@
 // disk, and is not safe for concurrent use.
 //
 // The Forwarder (forwarder.go) takes a frame from a client on the LAN (clients.go) or from a lane, and
-// delivers it to a host or queues it for the lane to its next site (outlet.go).
+// delivers it to a host or queues it for the lane to its next site (outlet.go), which jobs share by weight (shares.go).
 // Clients are held back by credit. Frames from other sites cannot be, so one
 // that would wait too long is bounced to its source. No queue ever waits on
 // another, so no cycle of relays can deadlock.

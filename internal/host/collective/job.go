@@ -133,6 +133,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	self := e.transport.Self()
 	j.reduction = e.NewJob(j.id, reduce.Config{Schedule: cfg.Schedule, Reproducible: cfg.Reproducible, Codec: cfg.Codec,
 		ErrorFeedback: cfg.ErrorFeedback, SliceSize: cfg.SliceSize, Groups: cfg.Groups})
+	j.reduction.Party = mesh.PartyOfJob(cfg.Name)
 	j.setMembers(cfg.Hosts, cfg.Weights)
 	j.local = j.placement.Dealt[j.rank]
 	e.joins++

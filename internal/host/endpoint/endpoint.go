@@ -82,6 +82,7 @@ func (e *Endpoint) Work() mesh.Work {
 		}
 	}
 	e.Collectives.AddWork(&w)
+	e.Parties.AddUses(&w, e.Access.Table)
 	w.Soon = e.expected.soon
 	if lag := e.Access.OwnLag(e.Self().ID); lag.Wait > 0 {
 		w.Lags = []mesh.Lag{lag}

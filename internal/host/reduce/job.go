@@ -31,6 +31,8 @@ type Config struct {
 
 // Job is what one host's attempts at a job's steps share.
 type Job struct {
+	Party mesh.Party // whose share of the links it takes
+
 	host *Host
 	id   uint64
 	cfg  Config

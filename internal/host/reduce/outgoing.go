@@ -48,7 +48,7 @@ func (a *Attempt) sendWith(now time.Time, rank int, m Message, prefix []byte, ho
 	out.To, out.Type, out.Owner = a.job.sibling(m.Group, rank, m.adder), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	if out.Class != wire.Control {
-		out.Topic, out.Flow, out.Edges = m.topic(), m.Job, a.job.scheduler
+		out.Topic, out.Flow, out.Edges, out.Party = m.topic(), m.Job, a.job.scheduler, a.job.Party
 	}
 	head := append(m.AppendHead(out.head[:0]), m.brief...)
 	out.Head, out.Body, out.size = append(head, prefix...), m.Body, len(prefix)+len(m.Body)

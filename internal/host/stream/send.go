@@ -69,6 +69,9 @@ func (s *Stream) SetBackground(background bool) {
 	*s.unsent() += s.out.counted
 }
 
+// SetName gives what this end has yet to send the share of the links that the cluster file has for a name, if any.
+func (s *Stream) SetName(name string) { s.party = mesh.Party{Kind: mesh.StreamParty, Name: name} }
+
 // recount brings the stream's part of the pool's unsent bytes up to date. Plans keep
 // links for those and background traffic gives way to them, so a stalled stream has none.
 func (s *Stream) recount() {
@@ -307,7 +310,7 @@ func (s *Stream) issue(now time.Time) {
 		}
 		c.start = max(o.tag, pool.clock)
 		o.tag = c.start + int64(c.size)*shortWeight/o.weight()
-		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag, Background: s.background,
+		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag, Background: s.background, Party: s.party,
 			Head: s.head(c.head[:0], kind, c.offset), Body: c.buffer.B[:c.size], Owner: c}
 		c.resumes = o.resumes
 		o.issued++

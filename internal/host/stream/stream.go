@@ -29,6 +29,7 @@ type Stream struct {
 	accepted    bool   // a program at the listening end is known to have taken it
 	farClosedAt uint64 // once the far end has closed, one more than the bytes that it read
 	background  bool
+	party       mesh.Party
 	err         error
 	created     time.Time
 

@@ -54,6 +54,8 @@ type Object struct {
 	// Verify, if set, is asked at the origin once it has read everything, and may block. If it fails, so does the
 	// object, and no receiver is given the digest. It is for finding a change that the reader does not report.
 	Verify func(read Digest) error
+	// Party is whose share of the links its pieces take. Unless the cluster file gives that a weight, they are background traffic.
+	Party mesh.Party
 
 	service      *Service
 	name         Name

@@ -65,6 +65,9 @@ func (s *Service) upload(now time.Time, to mesh.Host, m message, buffer *wire.Fr
 	if s.uploads[to] == nil {
 		s.uploads[to] = map[uploadName]*upload{}
 	}
+	if o := s.Object(m.name.Job); o != nil && m.kind == kindPiece && m.name.Kind == objectKind && s.transport.Parties.Weighted(now, o.Party) {
+		u.Party, u.Background = o.Party, false
+	}
 	u.Owner, s.uploads[to][u.name] = u, u
 	s.transport.Send(now, &u.Message)
 	return u

@@ -37,8 +37,10 @@ func rank(class wire.Class, background bool) wire.Class {
 
 // Backlog returns the bulk bytes for a site, in the background or not, that are queued or will follow those that are.
 func (t *Transport) Backlog(to mesh.Site, background bool) (bytes int) {
-	for _, q := range t.outboxes[to].queues[rank(wire.Bulk, background)] {
-		bytes += q.bytes
+	for _, r := range t.Parties.ranks {
+		if (r == backgroundRank) == background && (background || r.Base() == wire.Bulk) {
+			bytes += t.outboxes[to].bytes(r)
+		}
 	}
 	if t.Unqueued != nil {
 		bytes += t.Unqueued(to, background)

@@ -185,7 +185,7 @@ func (t *Transport) choosePlanned(now time.Time, r *ways.Route, planned []*ways.
 
 // waiting returns the bytes that are in a queue, or will follow at once.
 func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
-	if m := q.messages[0]; m.Class == wire.Bulk && t.Unqueued != nil {
+	if m := q.messages[0]; m.Class.Base() == wire.Bulk && t.Unqueued != nil {
 		return float64(q.bytes + t.Unqueued(to, m.Background))
 	}
 	return float64(q.bytes)
@@ -197,7 +197,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	if len(r.Shortest.Sites) < 2 {
 		return nil, nil
 	}
-	rate := min(t.Access.Rate(r.Shortest.Sites[1]), r.Shortest.Capacity)
+	rate := min(t.Access.Rate(r.Shortest.Sites[1], q.messages[0].Class), r.Shortest.Capacity)
 	if table, self := t.Access.Table, t.cfg.Self.Site; table[self].Uplink.Out+table[r.To].Uplink.In > 0 { // which a detour must pass too
 		rate = max(rate, r.Shortest.Capacity/float64(t.cfg.Hosts[self]))
 	}

@@ -74,6 +74,9 @@ func (t *Transport) transmit(now time.Time, m *Message, w ways.Way) {
 		}
 	}
 	t.stats.SentBytes += uint64(m.size)
+	if m.Class != wire.Control {
+		h.Badge = t.Parties.badgeOf(now, m, len(p.Sites) > 1)
+	}
 	if m.Urgent {
 		h.Flags |= wire.Urgent
 	}

@@ -59,7 +59,9 @@ func (q *queue) take(m *Message) {
 }
 
 // mayStarve reports whether a message's own flow could keep it waiting. Not so a job's chunks, whose priorities go by their age.
-func (m *Message) mayStarve() bool { return m.Class == wire.Bulk || m.isRequest() || m.spurned() }
+func (m *Message) mayStarve() bool {
+	return m.Class.Base() == wire.Bulk || m.isRequest() || m.spurned()
+}
 
 // add moves a message here, from whichever queue it is in.
 func (q *queue) add(m *Message) {

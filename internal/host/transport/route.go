@@ -35,12 +35,30 @@ func (t *Transport) inTurn() []*outbox {
 	t.order = append(t.order, t.outboxes[len(t.order):]...)
 	for _, o := range t.order {
 		o.first = math.MinInt64
-		if q := &o.queues[wire.Collective][Edge]; q.Len() > 0 && t.chunks-o.served < uint64(mostOvertaking*len(t.order)) {
+		if q := t.edges(o); q != nil && t.chunks-o.served < uint64(mostOvertaking*len(t.order)) {
 			o.first = q.messages[0].Priority
 		}
 	}
 	slices.SortStableFunc(t.order, func(a, b *outbox) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.served, b.served)) })
 	return t.order
+}
+
+// edges returns a queue in which chunks of a job's trees are waiting, or nil.
+func (t *Transport) edges(o *outbox) *queue {
+	for _, class := range t.Parties.jobs {
+		if q := &o.queues[class][Edge]; q.Len() > 0 {
+			return q
+		}
+	}
+	return nil
+}
+
+// bytes returns those that wait in the queues of one rank.
+func (o *outbox) bytes(rank wire.Class) (bytes int) {
+	for mode := range o.queues[rank] {
+		bytes += o.queues[rank][mode].bytes
+	}
+	return bytes
 }
 
 func (m *Message) dead() bool { return m.done || (!m.Lasting && m.epoch != m.peer.Epoch()) }
@@ -67,7 +85,7 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 func (t *Transport) serve(now time.Time, o *outbox) (moved bool) {
 	moved = t.serveControl(now, o)
 	for _, overdue := range [...]bool{true, false} {
-		for class := range o.queues {
+		for _, class := range t.Parties.ranks {
 			for mode := range o.queues[class] {
 				if q := &o.queues[class][mode]; q.Len() > 0 && (q.passed >= maxPassed) == overdue {
 					moved = t.serveQueue(now, o, q) || moved
@@ -102,7 +120,7 @@ func (t *Transport) serveQueue(now time.Time, o *outbox, q *queue) (moved bool) 
 	if m.Class != wire.Control {
 		t.chunks++
 		o.served = t.chunks
-		for class := range o.queues {
+		for _, class := range t.Parties.ranks {
 			for mode := range o.queues[class] {
 				other := &o.queues[class][mode]
 				other.passed += min(other.Len(), 1)
@@ -121,18 +139,22 @@ func (t *Transport) Paths() []ways.PathUse { return t.atlas.Use() }
 func (t *Transport) Idle(to mesh.Site) bool {
 	self, table := t.cfg.Self.Site, t.Access.Table
 	if !table.Up(self, to) || table[self].Links[to].Wait > ways.CalmWait || table[self].Uplink.Out > 0 || table.Tied(self, to) ||
-		t.outboxes[to].queues[wire.Collective][Edge].Len() > 0 {
+		t.edges(t.outboxes[to]) != nil {
 		return false
 	}
-	_, room := t.Access.Pick(to, wire.Collective, nil)
-	return room
+	return !slices.ContainsFunc(t.Parties.jobs, func(class wire.Class) bool {
+		_, room := t.Access.Pick(to, class, nil)
+		return !room
+	})
 }
 
 // Wait returns how long the collectives' chunks that are queued for a site's own link will take to leave.
 func (t *Transport) Wait(to mesh.Site) time.Duration {
-	bytes := 0
-	for _, q := range t.outboxes[to].queues[wire.Collective] {
-		bytes += q.bytes
+	var bytes, rate float64
+	for _, class := range t.Parties.jobs {
+		if queued := t.outboxes[to].bytes(class); queued > 0 {
+			bytes, rate = bytes+float64(queued), rate+t.Access.Rate(to, class)
+		}
 	}
-	return ways.Seconds(float64(bytes) / max(t.Access.Rate(to), 1))
+	return ways.Seconds(bytes / max(rate, 1))
 }

@@ -84,9 +84,11 @@ func (m *Message) heldOn(now time.Time, p *ways.Path, planned []*ways.Path) Hold
 // Holds returns what is keeping collectives' chunks back now.
 func (t *Transport) Holds() (holds [Holds]bool) {
 	for _, o := range t.outboxes {
-		for mode := range Modes {
-			if q := &o.queues[wire.Collective][mode]; q.Len() > 0 {
-				holds[q.messages[0].held] = true
+		for _, class := range t.Parties.jobs {
+			for mode := range Modes {
+				if q := &o.queues[class][mode]; q.Len() > 0 {
+					holds[q.messages[0].held] = true
+				}
 			}
 		}
 	}

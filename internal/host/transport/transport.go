@@ -68,7 +68,7 @@ const (
 type Message struct {
 	To       mesh.Host
 	Type     Type
-	Class    wire.Class
+	Class    wire.Class // Send may give it another of the same base: see parties.go
 	Mode     Mode
 	Urgent   bool
 	Priority int64  // among messages of one class and mode to one site, lowest first
@@ -88,6 +88,8 @@ type Message struct {
 	Topic uint64
 	// Flow, if not 0, is shared by chunks that together are sure of a part of their queue, whatever the others' priorities: see queue.go.
 	Flow uint64
+	// Party is whose share of each link a chunk takes.
+	Party mesh.Party
 	// Edges, if set, may give the chunk paths of its job's own. It takes them in any mode, unless it is Planned and the controller has routes for it.
 	Edges ways.Edges
 
@@ -176,8 +178,9 @@ type Stats struct {
 type Transport struct {
 	*peers.Directory
 	*questions.Asker
-	Access *access.Client
-	Keys   *keyring.Ring
+	Access  *access.Client
+	Keys    *keyring.Ring
+	Parties Parties
 	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
 	Unqueued func(to mesh.Site, background bool) int
 
@@ -214,6 +217,7 @@ type Transport struct {
 func New(cfg Config, now time.Time) *Transport {
 	t := &Transport{
 		Access:      access.NewClient(cfg.Self.Site, len(cfg.Hosts), cfg.Relays, int(cfg.Self.ID)),
+		Parties:     Parties{known: make(map[mesh.Party]*party), ranks: []wire.Class{wire.Collective, wire.Bulk, backgroundRank}, jobs: []wire.Class{wire.Collective}},
 		cfg:         cfg,
 		incarnation: cfg.Rand.Uint64() | 1,
 		peers:       make(map[mesh.Host]*peer),
@@ -268,6 +272,9 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
 		m.Mode, m.Edges = Direct, nil
+	}
+	if m.Class != wire.Control {
+		m.Class = t.Parties.classOf(now, m)
 	}
 	t.enqueue(now, m)
 }
@@ -464,6 +471,7 @@ func (t *Transport) Tick(now time.Time) {
 	t.tickBackoffs(now)
 	t.scouts.Tick(now, now.Before(t.graceUntil))
 	t.tickStates(now)
+	t.Parties.sweep(now)
 	if len(t.flights) > 0 || len(t.delayed) > 0 || len(t.backoffs) > 0 {
 		t.TickBy(now.Add(busyTick))
 	}

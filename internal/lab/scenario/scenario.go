@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // DefaultQueueMs is a link's queue when the file gives none.
@@ -29,6 +31,8 @@ type Scenario struct {
 	Job         Job          `json:"job"`
 	Streams     []Stream     `json:"streams,omitempty"`
 	Faults      []Fault      `json:"faults,omitempty"`
+	// Shares are the cluster file's, which checks them.
+	Shares []config.Share `json:"shares,omitempty"`
 }
 
 // Site is one data centre.

@@ -219,7 +219,7 @@ func (p *pipe) unread() (bytes int) {
 // Full implements access.Gauged.
 func (p *pipe) Full(class wire.Class) bool {
 	const fullTime = 20 * time.Millisecond
-	q := &p.waiting[class]
+	q := &p.waiting[class.Base()]
 	return q.Len() > 0 && p.cardWait*time.Duration(q.Len()) >= fullTime
 }
 

@@ -59,7 +59,7 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 
 // Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
-	w, class := p.from.world, f.Class() // before any tampering
+	w, class := p.from.world, f.Class().Base() // before any tampering
 	if p.closed || p.bytes >= portLimit {
 		return false
 	}

@@ -13,6 +13,7 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 		return
 	}
 	costMetrics(m, snap)
+	shareMetrics(m, snap)
 	for _, s := range snap.Sites {
 		m.Flag("site_reachable", "Whether working links lead to the site.", s.Reachable, "of", s.Name)
 		if s.Reachable {

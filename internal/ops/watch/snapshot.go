@@ -28,6 +28,8 @@ type Snapshot struct {
 	SentBytes  map[string]uint64   `json:"sent_bytes"` // by purpose, since the running relays started
 
 	Cost *Cost `json:"cost,omitempty"` // only where links have prices, or have had
+	// Shares is empty unless the cluster file has some, or there are several jobs.
+	Shares []Share `json:"shares,omitempty"`
 
 	// Only an Observer has these. They are oldest first.
 	Steps     []Step     `json:"steps,omitempty"`
@@ -138,7 +140,7 @@ func (s Sight) Snapshot() Snapshot {
 			}
 		}
 	}
-	snap.SentBytes, snap.Cost = sent.ByName(), s.cost(snap.Links)
+	snap.SentBytes, snap.Cost, snap.Shares = sent.ByName(), s.cost(snap.Links), s.shares()
 	if s.Plan.Plan != nil && len(s.Plan.Packings) > 0 {
 		widest := slices.MaxFunc(s.Plan.Packings, func(a, b mesh.Packing) int { return a.Sites.Len() - b.Sites.Len() })
 		snap.Ring, snap.Trees = s.Names(widest.Ring), s.trees(widest)

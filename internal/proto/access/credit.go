@@ -13,18 +13,18 @@ import (
 
 // account is a client's use of one relay's lane.
 type account struct {
-	sent    [wire.Classes]uint32 // the other side of LaneStatus.Released
-	freeAt  time.Time            // when a slow lane will have sent this node's last chunk
-	drained time.Time            // when this node's share of the lane will have
+	sent    [wire.Classes]uint32    // the other side of LaneStatus.Released
+	freeAt  time.Time               // when a slow lane will have sent this node's last chunk
+	drained [wire.Classes]time.Time // when this node's share of the lane will have
 }
 
-// share returns the bytes a second that a lane has for each of its senders.
-func share(l wire.LaneStatus) float64 { return max(l.Rate/float64(max(l.Senders, 1)), 1) }
+// share returns the bytes a second that a lane has for one class of a client.
+func share(l *wire.LaneStatus, class wire.Class) float64 { return max(l.Rate*l.Part(class), 1) }
 
 // Window returns the bytes of one class that one client may have queued at a
 // lane. A client with nothing queued may always send one chunk.
-func Window(l wire.LaneStatus) int {
-	return int(min(l.Rate*QueueTime.Seconds(), maxQueue)) / max(int(l.Senders), 1)
+func Window(l *wire.LaneStatus, class wire.Class) int {
+	return int(min(l.Rate*QueueTime.Seconds(), maxQueue) * l.Part(class))
 }
 
 // spent returns the bytes of a class whose credit has yet to come back.
@@ -35,18 +35,18 @@ func (r *Relay) spent(to mesh.Site, class wire.Class) int {
 // queued returns how many of those are likely to be waiting still. It takes all to be, if the
 // relay has been full, so is the port, or they are more than a relay that has died should take with it.
 func (r *Relay) queued(now time.Time, to mesh.Site, class wire.Class) int {
-	l, spent := r.status[to], r.spent(to, class)
-	if spent == 0 || l.Ends > 0 || float64(spent) > share(l)*patience.Seconds() || Full(r.port, class) {
+	l, spent := &r.status[to], r.spent(to, class)
+	if spent == 0 || l.Ends > 0 || float64(spent) > share(l, class)*patience.Seconds() || Full(r.port, class) {
 		return spent
 	}
-	return min(spent, int(l.Queued)+int(share(l)*max(r.accounts[to].drained.Sub(now), 0).Seconds()))
+	return min(spent, int(l.Queued)+int(share(l, class)*max(r.accounts[to].drained[class].Sub(now), 0).Seconds()))
 }
 
 // spend notes a chunk.
 func (r *Relay) spend(now time.Time, to mesh.Site, class wire.Class, size int) {
-	l, a := r.status[to], &r.accounts[to]
-	ahead := min(max(a.drained.Sub(now), 0), timeAt(share(l), r.spent(to, wire.Collective)+r.spent(to, wire.Bulk)))
-	a.drained = now.Add(ahead + timeAt(share(l), size))
+	l, a := &r.status[to], &r.accounts[to]
+	ahead := min(max(a.drained[class].Sub(now), 0), timeAt(share(l, class), r.spent(to, class)))
+	a.drained[class] = now.Add(ahead + timeAt(share(l, class), size))
 	a.sent[class] += uint32(size)
 	// A chunk may keep its lane busy for long after it has left the relay's queue. That lane would
 	// look as free as an idle one, so the same few would get every chunk and never fill the link.

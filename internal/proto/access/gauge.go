@@ -72,3 +72,12 @@ func (s *Set) OwnLag(host uint16) mesh.Lag {
 	lag.Choked = chokedPorts >= 2
 	return lag
 }
+
+func fullOfCollectives(p Gauged) bool {
+	for class := wire.Collective; class < wire.Classes; class += wire.ClassStride {
+		if p.Full(class) {
+			return true
+		}
+	}
+	return false
+}

@@ -196,7 +196,7 @@ func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) b
 	}
 	fits := func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) }
 	r := c.next(c.place, fits)
-	if r != nil && len(route) == 1 && class == wire.Collective { // these may be most of a host's bytes, and a full card serves its connections alike
+	if r != nil && len(route) == 1 && class.Base() == wire.Collective { // these may be most of a host's bytes, and a full card serves its connections alike
 		r = c.next(c.inside+1, fits)
 		c.inside = slices.Index(c.relays, r)
 	}

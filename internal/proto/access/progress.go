@@ -79,7 +79,7 @@ func (s *Set) Sample(now time.Time) Sample {
 		if q.passed < q.waiting {
 			stuck++
 		}
-		if port.Full(wire.Collective) {
+		if fullOfCollectives(port) {
 			full++
 		}
 		if q.waiting-q.passed > worst.waiting-worst.passed {

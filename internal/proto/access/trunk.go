@@ -67,11 +67,11 @@ func (s *Set) Up(to mesh.Site) bool {
 	return false
 }
 
-// Rate returns the bytes a second that a trunk has for this node, given who else is using it.
-func (s *Set) Rate(to mesh.Site) float64 {
+// Rate returns the bytes a second that a trunk has for one class of this node, given who else is using it.
+func (s *Set) Rate(to mesh.Site, class wire.Class) float64 {
 	var rate float64
 	for r := range s.active(to, nil) {
-		rate += r.status[to].Rate / float64(max(r.status[to].Senders, 1))
+		rate += r.status[to].Rate * r.status[to].Part(class)
 	}
 	return rate
 }
@@ -84,9 +84,9 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 	s.picks += 1 << 16
 	var allQueued, allWindows int
 	for r := range s.active(to, avoid) {
-		l, queued := r.status[to], r.queued(s.checked, to, class)
-		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
-		fits := (queued == 0 || queued < Window(l)) && !Full(r.port, class)
+		l, queued := &r.status[to], r.queued(s.checked, to, class)
+		allQueued, allWindows = allQueued+queued, allWindows+Window(l, class)
+		fits := (queued == 0 || queued < Window(l, class)) && !Full(r.port, class)
 		tie := s.tieBreak(r)
 		if l.Ends > 0 { // where relays are the limit, a few favourites would fill while the rest idled
 			tie = spread(s.salt+s.picks, r)

@@ -118,6 +118,9 @@ func (w *Work) Add(other Work) {
 	for _, j := range other.Statuses {
 		w.AddStatus(j)
 	}
+	for _, u := range other.Uses {
+		w.AddUse(u)
+	}
 	w.Lags = MergeLags(w.Lags, other.Lags...)
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
 	w.Builds = MergeBuilds(w.Builds, other.Builds)
@@ -126,7 +129,7 @@ func (w *Work) Add(other Work) {
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions, Statuses: w.Statuses, Soon: w.Soon}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions, Statuses: w.Statuses, Soon: w.Soon, Uses: w.Uses}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites, Direct: j.Direct})
 	}

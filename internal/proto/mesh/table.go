@@ -142,6 +142,8 @@ type Work struct {
 
 	// Background is the bytes that give way to those in To, and for which nothing is planned. It is by site, and may end early.
 	Background []uint64 `wire:"amount" most:"32"`
+
+	Uses []PartyUse `most:"16"` // in order of party
 }
 
 // SoonTime is long enough for a probe's result to reach the controller, and its plan everyone.

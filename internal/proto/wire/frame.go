@@ -54,16 +54,26 @@ const (
 	KindTraceAnswer   // routed, back to all who watch at that site: a trace.Answer
 )
 
-// Class is a frame's priority in every queue.
+// Class is the queue that a frame takes in a host and on the LAN. Each has credit of its own.
 type Class uint8
 
-// Control always goes first. Collective gets most of the rest.
+// Control always goes first. The classes after Bulk are further ones of the two kinds, in turn: a host
+// gives one to each party that is sending beside others. So none of three jobs waits for another's credit.
 const (
 	Control Class = iota
 	Collective
 	Bulk
-	Classes = 3
+	ClassStride = 2
+	Classes     = 7
 )
+
+// Base returns Control, Collective or Bulk.
+func (c Class) Base() Class {
+	if c <= Bulk {
+		return c
+	}
+	return Bulk - c%ClassStride
+}
 
 // Flags are hints to relays, outside the end-to-end check.
 type Flags uint8
@@ -99,10 +109,13 @@ func Turn(turn uint8) Flags { return Flags(turn << turnShift) }
 //
 //	0 kind | 1 class | 2 flags | 3 hop | 4 wait (2) | 6 source host (2) |
 //	8 destination host (2) | 10 route length | 11 route, a byte a site
+//
+// On a chunk, which is a frame of any class but Control, its badge follows: party (4) | weight (2)
 const (
 	offClass, offFlags, offHop, offWait = 1, 2, 3, 4
 	offSource, offDest, offRouteLen     = 6, 8, 10
 	fixedHeader                         = 11
+	badgeSize                           = 6
 
 	waitUnit = 100 * time.Microsecond
 )
@@ -178,21 +191,32 @@ type Header struct {
 	Flags        Flags
 	Source, Dest uint16      // hosts, at the route's two ends
 	Route        []mesh.Site // every site on the way, both ends included
+	Badge        mesh.Badge  // only a chunk has one
+}
+
+func headerSize(class Class, sites int) int {
+	if class == Control {
+		return fixedHeader + sites
+	}
+	return fixedHeader + sites + badgeSize
 }
 
 // New returns a frame with the header written, and room to append size bytes.
 func New(h Header, size int) *Frame {
-	f := Alloc(fixedHeader + len(h.Route) + size)
+	f := Alloc(headerSize(h.Class, len(h.Route)) + size)
 	b := append(f.B[:0], byte(h.Kind), byte(h.Class), byte(h.Flags), 0, 0, 0)
 	b = binary.BigEndian.AppendUint16(b, h.Source)
 	b = binary.BigEndian.AppendUint16(b, h.Dest)
 	f.B = AppendSites(b, h.Route)
+	if h.Class != Control {
+		f.B = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(f.B, h.Badge.Party), uint16(h.Badge.Weight))
+	}
 	return f
 }
 
 // With returns a frame with a copy of body, or nil if that is too large.
 func With(h Header, body []byte) *Frame {
-	if fixedHeader+len(h.Route)+len(body) > MaxFrame {
+	if headerSize(h.Class, len(h.Route))+len(body) > MaxFrame {
 		return nil
 	}
 	f := New(h, len(body))
@@ -203,7 +227,7 @@ func With(h Header, body []byte) *Frame {
 // Validate checks the header alone: the route may name a site that is new to the reader.
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
-	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
+	if len(f.B) < fixedHeader || len(f.B) < f.headerSize() ||
 		f.Kind() < KindPacket || f.Kind() > KindTraceAnswer || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
@@ -224,7 +248,7 @@ func (f *Frame) Validate() error {
 // Kind returns what the frame holds.
 func (f *Frame) Kind() Kind { return Kind(f.B[0]) }
 
-// Class returns the frame's priority.
+// Class returns the frame's queue.
 func (f *Frame) Class() Class { return Class(f.B[offClass]) }
 
 // Has reports whether the flag is set.
@@ -273,7 +297,15 @@ func (f *Frame) Wait() time.Duration {
 func (f *Frame) AddWait(d time.Duration) { AppendDuration(f.B[:offWait], f.Wait()+d) }
 
 // Body returns what follows the header.
-func (f *Frame) Body() []byte { return f.B[fixedHeader+f.Sites():] }
+func (f *Frame) Body() []byte { return f.B[f.headerSize():] }
+
+func (f *Frame) headerSize() int { return headerSize(f.Class(), f.Sites()) }
+
+// Badge returns a chunk's.
+func (f *Frame) Badge() mesh.Badge {
+	b := f.B[fixedHeader+f.Sites():]
+	return mesh.Badge{Party: binary.BigEndian.Uint32(b), Weight: mesh.Weight(binary.BigEndian.Uint16(b[4:]))}
+}
 
 // Bounce returns the notice that tells a packet's source that the packet will
 // go no further, or nil if the frame is not one that a source waits on.

@@ -116,7 +116,7 @@ const OpaqueHead = 48
 // Opaque reports whether a frame, which may be any, holds a long sealed packet, and has all its headers within OpaqueHead.
 func (f *Frame) Opaque() bool {
 	const least = 512 // a shorter one costs as little to seal whole
-	return f.Size() >= least && f.Kind() == KindPacket && fixedHeader+f.Sites()+packetHeader <= OpaqueHead && f.Body()[offType]&sealedType != 0
+	return f.Size() >= least && f.Kind() == KindPacket && f.headerSize()+packetHeader <= OpaqueHead && f.Body()[offType]&sealedType != 0
 }
 
 // Nonce returns that of a packet which Peek has found to be sealed.

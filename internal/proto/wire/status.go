@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 	"unsafe"
 
@@ -29,6 +30,22 @@ type LaneStatus struct {
 	Released [Classes]uint32
 	// Queued is those that are in it now.
 	Queued uint32
+	// Parts is what this connection has of the lane, in each class that it is using beside other parties. The rest are 0.
+	Parts [Classes]Part
+}
+
+// Part is a share of a lane, in 65,535ths.
+type Part uint16
+
+// PartOf rounds a share up.
+func PartOf(share float64) Part { return Part(math.Ceil(min(share, 1) * math.MaxUint16)) }
+
+// Part returns the share of the lane that the client has for a class.
+func (l *LaneStatus) Part(class Class) float64 {
+	if part := l.Parts[class]; part > 0 {
+		return float64(part) / math.MaxUint16
+	}
+	return 1 / float64(max(l.Senders, 1))
 }
 
 // Valid implements Limited.

@@ -128,7 +128,7 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 }
 
 // appendFitting appends a block of v, which holds the work w and the list ended. It leaves out as many
-// jobs' statuses, then builds, then diagnoses, and then of the last endings, as it takes for a bulletin of such blocks to fit a frame.
+// parties' uses, then jobs' statuses, then builds, then diagnoses, and then of the last endings, as it takes for a bulletin of such blocks to fit a frame.
 func appendFitting[T any](b []byte, v *T, w *mesh.Work, ended *[]mesh.Ended) []byte {
 	const headers, ageAndPace = 128, 52
 	w.Jobs, w.Diagnoses = w.Jobs[:min(len(w.Jobs), mesh.MaxJobs)], w.Diagnoses[:min(len(w.Diagnoses), mesh.MaxDiagnoses)]
@@ -136,8 +136,10 @@ func appendFitting[T any](b []byte, v *T, w *mesh.Work, ended *[]mesh.Ended) []b
 	for {
 		longer := appendSealed(b, *v)
 		switch {
-		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Statuses)+len(w.Builds)+len(w.Diagnoses)+len(*ended) == 0:
+		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Uses)+len(w.Statuses)+len(w.Builds)+len(w.Diagnoses)+len(*ended) == 0:
 			return longer
+		case len(w.Uses) > 0:
+			w.Uses = w.Uses[:len(w.Uses)/2]
 		case len(w.Statuses) > 0:
 			w.Statuses = w.Statuses[:len(w.Statuses)*3/4]
 		case len(w.Builds) > 0:

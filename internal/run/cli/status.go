@@ -141,6 +141,7 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 	}
 	uplinkTable(w, snap)
 	jobTables(w, snap)
+	shareTable(w, snap.Shares)
 	costTable(w, snap.Cost)
 	fmt.Fprint(w, "\nFROM\tTO\tSTATE\tMBIT/S\tCAPACITY\tRTT\tLOSS\tLANES\n")
 	for _, l := range snap.Links {
@@ -180,6 +181,19 @@ func uplinkTable(w io.Writer, snap watch.Snapshot) {
 			fmt.Fprintf(w, "%s%s\t%s\t%s\n", heading, s.Name, rate(s.Uplink.OutMbps), rate(s.Uplink.InMbps))
 			heading = ""
 		}
+	}
+}
+
+// shareTable says who is sending, if that is more than one job with no weight.
+func shareTable(w io.Writer, shares []watch.Share) {
+	heading := "\nSENDING\tWEIGHT\tMBIT/S\tPART\n"
+	for _, s := range shares {
+		who := s.Kind + " " + s.Name
+		if s.Name == "" {
+			who = "all else"
+		}
+		fmt.Fprintf(w, "%s%s\t%g\t%.0f\t%.0f%%\n", heading, who, s.Weight, s.RateMbps, 100*s.Part)
+		heading = ""
 	}
 }
 

@@ -252,6 +252,7 @@ func (f *Forwarder) call(ctx context.Context, program *socket, via braid.Addr, t
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, stream.Abort)()
+	stream.SetName(to)
 	program.other, err = ask(stream, message{to, program.own})
 	if err != nil {
 		stream.Abort()
@@ -305,6 +306,7 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		stream.Close()
 		return err
 	}
+	stream.SetName(request.text)
 	program := f.adopt(tcp)
 	defer program.release()
 	defer f.inquiries.enrol(program)()

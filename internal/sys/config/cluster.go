@@ -39,6 +39,8 @@ const DefaultLaneMbps = 500
 //     because they only slow Braid. Set one where a link's owner or its price asks for it.
 //   - MaxSlowdown, with prices, saves money for time: see journal/prices.md for how much. It is 0 because only the operator knows
 //     what a second is worth. Raise it where links are billed by the byte and steps are not what holds training up.
+//   - Shares favour some work on links that others want too: see journal/shares.md for how much. There are none because only the
+//     operator knows whose work matters more. Give one to a job, a version or a stream that others must not hold up.
 //   - Each Admin, here and in a node's file, gains probes, metrics and the live page, and no speed (journal/watching.md). It is off
 //     because it has no login. Turn it on, at a private address, wherever something watches them.
 type Cluster struct {
@@ -51,6 +53,7 @@ type Cluster struct {
 	Caps       []Cap       `yaml:"caps,omitempty"`
 	// MaxSlowdown is the share by which work may take longer than it must, so as to cost less.
 	MaxSlowdown float64 `yaml:"max_slowdown,omitempty"`
+	Shares      []Share `yaml:"shares,omitempty"`
 	Revision    uint32  `yaml:"revision,omitempty"` // Init counts the changes that it has published; it stays last, to show that a copy is whole
 
 	padded written // see checkPaddedNumbers

@@ -56,6 +56,7 @@ func (c *Cluster) validate(w written) (err error) {
 	for i := range c.Caps {
 		c.validateCap(k.within("caps", i), i, w)
 	}
+	c.validateShares(k, w)
 	return err
 }
 

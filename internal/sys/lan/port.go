@@ -79,7 +79,7 @@ func (p *Port) Send(f *wire.Frame) bool {
 	if p.closed || p.memory[q] >= limit {
 		return false
 	}
-	p.queues[min(f.Class(), wire.Bulk)].Push(queued{f, time.Now()})
+	p.queues[min(f.Class(), wire.Classes-1)].Push(queued{f, time.Now()})
 	p.memory[q] += weight(f)
 	processMemory.Add(int64(cap(f.B)))
 	p.Writers.rouse(p)

@@ -88,13 +88,13 @@ func (o *Op) inTurn(turn int) int {
 	return o.turns[turn]
 }
 
-// partOfSite returns this host's part of its site's work.
+// partOfSite returns this host's part of its site's work for the job. Other jobs' does not count: relays divide the links among jobs.
 func (a *Attempt) partOfSite(now time.Time) float64 {
 	j := a.job
 	if now.Sub(a.begun) > TableLag {
 		own := j.travelling(a.missing)
-		for _, w := range j.host.access.Table[j.sites[0]].Work.Jobs {
-			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
+		for _, w := range j.host.access.Table[j.sites[0]].Work.Motions {
+			if w.Job == uint16(j.id) && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
 				return float64(own) / float64(w.Outstanding)
 			}
 		}

@@ -164,7 +164,7 @@ func (a *Attempt) Receiving(from mesh.Site) bool {
 func (a *Attempt) AddWork(w *mesh.Work) (unassigned, outstanding uint64) {
 	j := a.job
 	w.Add(a.unsent)
-	w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.chunks})
+	w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.chunks, Outstanding: uint64(j.travelling(a.missing))})
 	return uint64(j.travelling(a.unassigned)), uint64(j.travelling(a.missing))
 }
 

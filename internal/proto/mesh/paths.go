@@ -157,6 +157,7 @@ func (w *Work) AddMotion(m Motion) {
 	i, found := slices.BinarySearchFunc(w.Motions, m, func(a, b Motion) int { return cmp.Compare(a.Job, b.Job) })
 	if found {
 		w.Motions[i].Chunks += m.Chunks
+		w.Motions[i].Outstanding += m.Outstanding
 	} else if len(w.Motions) < maxMotions {
 		w.Motions = slices.Insert(w.Motions, i, m)
 	}

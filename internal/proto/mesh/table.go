@@ -153,6 +153,8 @@ const SoonTime = 900 * time.Millisecond
 type Motion struct {
 	Job    uint16 // the low bits of a hash of its name
 	Chunks uint16 // sent and received; it wraps
+	// Outstanding is as in JobWork, but of this job alone.
+	Outstanding uint64 `wire:"amount"`
 }
 
 // maxMotions bounds the jobs that one report counts for.

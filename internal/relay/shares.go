@@ -108,8 +108,9 @@ func (s *shares) charge(p *party, size int) {
 // deal forgets the parties that have left, and divides the lane's credit among the rest. Each has the part
 // that its weight gives it, or that which it has lately had if that is more, and so can grow into what others leave idle.
 func (s *shares) deal(now time.Time) {
+	idle := s.next() == nil
 	s.parties = slices.DeleteFunc(s.parties, func(p *party) bool {
-		left := !p.waiting() && now.Sub(p.used) >= senderLife
+		left := !p.waiting() && now.Sub(p.used) >= senderLife && (idle || p.turn <= s.clock) // or it would be forgiven its last chunk
 		if left {
 			s.spare = append(s.spare, p)
 		}

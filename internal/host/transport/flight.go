@@ -51,6 +51,14 @@ func (f *flight) timeout() time.Duration {
 	return timeout
 }
 
+// part returns what the flight's class has of its first lane beside other parties, or 0.
+func (f *flight) part() float64 {
+	if len(f.Path.Sites) < 2 {
+		return 0
+	}
+	return f.Relay.Lane(f.Path.Sites[1]).Parts[f.message.Class].Share()
+}
+
 // Delay is a message that was turned away, and waits before it tries again.
 type delay struct {
 	message *Message
@@ -124,7 +132,7 @@ func (t *Transport) land(f *flight) bool {
 	}
 	f.landed, t.dirty = true, true
 	if f.message.Class != wire.Control {
-		f.Path.Land(f.message.size)
+		f.Path.Land(f.message.Class, f.message.size)
 		f.message.peer.window.inFlight -= f.message.size
 	} else {
 		t.outboxes[f.message.To.Site].countControl(f.message, -1)
@@ -164,7 +172,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			continue
 		}
 		if m.Class != wire.Control && !(f.landed && (f.Path.Jammed() || f.Path.Shuns(f.Relay))) { // trouble that has been left behind should not lengthen timeouts
-			f.Path.Delivered(now, m.size, now.Sub(f.sent), wait)
+			f.Path.Delivered(now, m.Class, m.size, now.Sub(f.sent), wait, f.part())
 		}
 		if f.expired {
 			f.Path.Overdue(now.Sub(f.sent))
@@ -206,7 +214,7 @@ func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 			f.Path.Slow(now, f.message.Class, f.sent)
 		}
 	}
-	f.Path.Congested(now)
+	f.Path.Congested(now, f.message.Class)
 	f.message.peer.ways.Failed(now, f.Way)
 	if m := f.message; m.avoidPath == nil {
 		t.retry(now, f)

@@ -75,7 +75,7 @@ func (m *Message) heldOn(now time.Time, p *ways.Path, planned []*ways.Path) Hold
 	switch {
 	case p.Paced(now, m.Class):
 		return HeldForPace
-	case p.Full():
+	case p.Full(m.Class):
 		return HeldForWindow
 	}
 	return HeldForCredit

@@ -33,7 +33,7 @@ func TestAPaceHoldsOneClassUntilTheQueuesHaveGone(t *testing.T) {
 	sent := now
 	p.Slow(now, wire.Bulk, sent)
 	paced := p.Depart(now, 1, wire.Bulk, wire.ChunkSize)
-	p.Land(wire.ChunkSize)
+	p.Land(wire.Collective, wire.ChunkSize)
 	now = now.Add(time.Second)
 	p.AdjustPace(now, wire.Bulk, sent, JamTime)
 	if !paced || p.AskWindow(now, wire.Bulk) || !p.AskWindow(now, wire.Collective) {

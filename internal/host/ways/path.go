@@ -14,6 +14,8 @@ const (
 	// transitWait is how long a path's chunks queue at third sites when the
 	// path gets exactly its planned rate.
 	transitWait = 30 * time.Millisecond
+	// Parties that share a path keep at least contestedQueue there between them. One with no chunk waiting would lose its turn.
+	contestedQueue = 4 * wire.ChunkSize
 	// Below CalmWait there is no queue to speak of, and a window grows quickly.
 	CalmWait = 8 * time.Millisecond
 	// MinWindow is the least that a window shrinks to.
@@ -60,13 +62,20 @@ type Path struct {
 
 	Flights  fifo.Queue[Departure] // in order of sending, but for those given more time; some have landed
 	inFlight int
-	window   float64
-	limited  time.Time // when the window last held a message back
-	cut      time.Time
+	windows  [wire.Classes]window
 	paces    [wire.Classes]pace
 	smooth   time.Duration // round trip from sending to acknowledgement
 	jitter   time.Duration
 	overdue  time.Duration // see Overdue
+}
+
+// window is one class's. Third sites serve each party by its weight, so one's long wait says nothing of another's.
+type window struct {
+	size     float64
+	inFlight int
+	used     time.Time
+	limited  time.Time // when it last held a message back
+	cut      time.Time
 }
 
 // purpose is what a path has been planned for.
@@ -88,19 +97,26 @@ type Departure struct {
 func (p *Path) Depart(now time.Time, number uint64, class wire.Class, size int) (paced bool) {
 	p.Flights.Push(Departure{number, now})
 	if class != wire.Control {
+		w := &p.windows[class]
 		p.inFlight, p.bytes, p.used = p.inFlight+size, p.bytes+uint64(size), now
+		w.inFlight, w.used = w.inFlight+size, now
 	}
 	return p.paces[class].spend(now, size)
 }
 
 // Land takes a chunk out of the window.
-func (p *Path) Land(size int) { p.inFlight -= size }
+func (p *Path) Land(class wire.Class, size int) {
+	p.inFlight -= size
+	p.windows[class].inFlight -= size
+}
 
 // Paced reports whether a class's pace holds its next chunk back.
 func (p *Path) Paced(now time.Time, class wire.Class) bool { return !p.paces[class].allows(now) }
 
-// Full reports whether the window has no room.
-func (p *Path) Full() bool { return float64(p.inFlight) >= p.window || p.Brimful() }
+// Full reports whether a class's window has no room.
+func (p *Path) Full(class wire.Class) bool {
+	return float64(p.windows[class].inFlight) >= p.windows[class].size || p.Brimful()
+}
 
 func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 	p.Share, p.Tied, p.Price = math.MaxUint32, false, table.PriceAlong(p.Sites)
@@ -128,7 +144,9 @@ func (p *Path) survey(table mesh.Table, crowds *crowds, hosts int) {
 func (p *Path) setRate(rate float64, use purpose) {
 	p.Rate = rate
 	if rate > 1.5*p.planned[use] {
-		p.window = max(p.window, p.firstWindow())
+		for class := range p.windows {
+			p.windows[class].size = max(p.windows[class].size, p.firstWindow())
+		}
 	}
 	p.planned[use] = rate
 }
@@ -173,18 +191,20 @@ func (p *Path) AskWindow(now time.Time, class wire.Class) bool {
 	if p.Paced(now, class) {
 		return false
 	}
-	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
-		p.window = p.firstWindow()
+	w := &p.windows[class]
+	if w.inFlight == 0 && now.Sub(w.used) > windowLife {
+		w.size = p.firstWindow()
 	}
-	if !p.Full() {
+	if !p.Full(class) {
 		return true
 	}
-	p.limited = now
+	w.limited = now
 	return false
 }
 
-// Delivered learns from a chunk that took rtt in all, and queued for wait at third sites.
-func (p *Path) Delivered(now time.Time, size int, rtt, wait time.Duration) {
+// Delivered learns from a chunk that took rtt in all, and queued for wait at third sites. part is what its class
+// has of its first lane beside other parties, or 0.
+func (p *Path) Delivered(now time.Time, class wire.Class, size int, rtt, wait time.Duration, part float64) {
 	if p.smooth == 0 {
 		p.smooth, p.jitter = rtt, rtt/4
 	}
@@ -192,20 +212,21 @@ func (p *Path) Delivered(now time.Time, size int, rtt, wait time.Duration) {
 	p.smooth += (rtt - p.smooth) / 8
 	p.overdue -= p.overdue / overdueMemory
 
-	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
-	perRoundTrip := (p.Rate*transitWait.Seconds() - queued) / 2
+	w := &p.windows[class]
+	queued := w.size * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
+	perRoundTrip := (max(p.Rate*transitWait.Seconds(), part*contestedQueue) - queued) / 2
 	if wait < CalmWait {
-		perRoundTrip = max(perRoundTrip, p.window/2)
+		perRoundTrip = max(perRoundTrip, w.size/2)
 	}
-	if perRoundTrip < 0 || (now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth) {
-		p.window = min(max(p.window+perRoundTrip*float64(size)/max(p.window, MinWindow), MinWindow), maxWindow)
+	if perRoundTrip < 0 || (now.Sub(w.limited) < p.smooth && now.Sub(w.cut) > p.smooth) {
+		w.size = min(max(w.size+perRoundTrip*float64(size)/max(w.size, MinWindow), MinWindow), maxWindow)
 	}
 }
 
-// Congested shrinks the window, once for each round trip's worth of bad news.
-func (p *Path) Congested(now time.Time) {
-	if now.Sub(p.cut) > max(p.smooth, p.RTT) {
-		p.cut, p.window = now, max(min(p.window, float64(p.inFlight))/2, MinWindow)
+// Congested shrinks a class's window, once for each round trip's worth of bad news.
+func (p *Path) Congested(now time.Time, class wire.Class) {
+	if w := &p.windows[class]; now.Sub(w.cut) > max(p.smooth, p.RTT) {
+		w.cut, w.size = now, max(min(w.size, float64(w.inFlight))/2, MinWindow)
 	}
 }
 

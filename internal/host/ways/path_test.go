@@ -20,7 +20,7 @@ func TestANeedlessTimeoutLengthensLaterOnesOnlySoFarAndForAWhile(t *testing.T) {
 		t.Errorf("after a long pause it is %v, and was %v", timeout(), usual)
 	}
 	for range 3 * overdueMemory {
-		p.Delivered(time.Unix(1, 0), wire.ChunkSize, p.RTT, 0)
+		p.Delivered(time.Unix(1, 0), wire.Collective, wire.ChunkSize, p.RTT, 0, 0)
 	}
 	if timeout() != usual {
 		t.Errorf("after many prompt chunks it is %v, and was %v", timeout(), usual)

@@ -43,31 +43,31 @@ func (s *script) allReduce(name string, first, hosts, size int, sites ...mesh.Si
 	return s.addJob(cfg, training{groups: hosts, work: func(uint64, uint32) []collective.Spec { return []collective.Spec{spec} }}, math.MaxUint64)
 }
 
-// partsOf returns each job's part of the chunks that jobs send and get results for in a span. That owes nothing to badges.
-func (s *script) partsOf(jobs []*job, span time.Duration) (parts []float64, chunks float64) {
-	count := func(j *job) (chunks uint16) {
+// partsOf returns each job's part of the results that hosts get in a span, in which no step may end.
+func (s *script) partsOf(jobs []*job, span time.Duration) (parts []float64, bytes float64) {
+	missing := func(j *job) (bytes float64) {
 		for _, p := range s.live(hostRole) {
 			for _, m := range p.host.core.Work().Motions {
 				if m.Job == uint16(xxh3.HashString(j.cfg.Name)) {
-					chunks += m.Chunks
+					bytes += float64(m.Outstanding)
 				}
 			}
 		}
-		return chunks
+		return bytes
 	}
-	var before []uint16
 	for _, j := range jobs {
-		before = append(before, count(j))
+		parts = append(parts, missing(j))
 	}
 	s.wait(span)
 	for i, j := range jobs {
-		parts = append(parts, float64(count(j)-before[i]))
-		chunks += parts[i]
+		s.expect(j.commits == 0, "a step of %v has ended", j)
+		parts[i] -= missing(j)
+		bytes += parts[i]
 	}
 	for i := range parts {
-		parts[i] /= chunks
+		parts[i] /= bytes
 	}
-	return parts, chunks
+	return parts, bytes
 }
 
 // expectShares demands that jobs with more to send than the links can take have parts within 15% of their weights.
@@ -77,11 +77,11 @@ func (s *script) expectShares(jobs []*job, weights []float64, span time.Duration
 	for _, w := range weights {
 		sum += w
 	}
-	parts, chunks := s.partsOf(jobs, span)
+	parts, bytes := s.partsOf(jobs, span)
 	for i, part := range parts {
 		worst = max(worst, math.Abs(part/(weights[i]/sum)-1))
 	}
-	s.t.Logf("weights %v have parts %.3f of %.0f chunks: %.1f%% off", weights, parts, chunks, 100*worst)
+	s.t.Logf("weights %v have parts %.3f of %.0f MB: %.1f%% off", weights, parts, bytes/1e6, 100*worst)
 	if !(worst <= 0.15) {
 		s.t.Errorf("a job's share is %.0f%% off its weight", 100*worst)
 	}

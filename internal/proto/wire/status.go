@@ -40,10 +40,13 @@ type Part uint16
 // PartOf rounds a share up.
 func PartOf(share float64) Part { return Part(math.Ceil(min(share, 1) * math.MaxUint16)) }
 
+// Share returns it as a number up to 1.
+func (p Part) Share() float64 { return float64(p) / math.MaxUint16 }
+
 // Part returns the share of the lane that the client has for a class.
 func (l *LaneStatus) Part(class Class) float64 {
 	if part := l.Parts[class]; part > 0 {
-		return float64(part) / math.MaxUint16
+		return part.Share()
 	}
 	return 1 / float64(max(l.Senders, 1))
 }

@@ -21,6 +21,8 @@ const (
 	// It is never under firstWindow of the whole, or a host that was measured while it stalled could not show that it had recovered.
 	hostsAhead     = 3
 	stragglerAhead = 1.5
+	// Beside other parties it is for shareAhead times the job's share of the links, so that it can take what they leave.
+	shareAhead = 1.5
 	// After calmAfter such steps in which no host lagged, there is no slow start.
 	calmAfter = 4
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
@@ -111,7 +113,7 @@ func (a *Attempt) assign(now time.Time) {
 	room := a.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		pace := a.partOfSite(now) * rate
+		pace := min(a.partOfSite(now), shareAhead*j.host.sender.Share(j.Party, j.sites)) * rate
 		c := a.column(now, a.waiting[0].name.Group)
 		if c.limited != 0 {
 			pace = min(pace, max(c.ahead()*c.pace, firstWindow*pace))

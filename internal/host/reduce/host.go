@@ -41,6 +41,7 @@ type Sender interface {
 
 	Multipath() bool
 	Surge(until time.Time)
+	Share(job mesh.Party, sites []mesh.Site) float64
 	Idle(to mesh.Site) bool
 	Wait(to mesh.Site) time.Duration
 }

@@ -147,3 +147,17 @@ func (ps *Parties) AddUses(w *mesh.Work, table mesh.Table) {
 		w.AddUse(u)
 	}
 }
+
+// Share returns what this host has for a job of the links to some sites, as its relays last said. It is 1 unless other parties are using them.
+func (t *Transport) Share(job mesh.Party, sites []mesh.Site) float64 {
+	ps := &t.Parties
+	p := ps.known[job]
+	if p == nil {
+		return 1
+	}
+	i := slices.IndexFunc(ps.jobs, func(class wire.Class) bool { return ps.holders[class].party == p.badge.Party })
+	if i < 0 {
+		return 1
+	}
+	return t.Access.Share(sites, ps.jobs[i])
+}

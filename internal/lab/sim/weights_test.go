@@ -43,17 +43,18 @@ func (s *script) allReduce(name string, first, hosts, size int, sites ...mesh.Si
 	return s.addJob(cfg, training{groups: hosts, work: func(uint64, uint32) []collective.Spec { return []collective.Spec{spec} }}, math.MaxUint64)
 }
 
-// partsOf returns each job's part of the results that hosts get in a span, in which no step may end.
+// partsOf returns each job's part of the results that come in a span, in which no step may end. A job is as far as its last site.
 func (s *script) partsOf(jobs []*job, span time.Duration) (parts []float64, bytes float64) {
-	missing := func(j *job) (bytes float64) {
+	missing := func(j *job) float64 {
+		bySite := make([]float64, s.sites())
 		for _, p := range s.live(hostRole) {
 			for _, m := range p.host.core.Work().Motions {
 				if m.Job == uint16(xxh3.HashString(j.cfg.Name)) {
-					bytes += float64(m.Outstanding)
+					bySite[p.site] += float64(m.Outstanding)
 				}
 			}
 		}
-		return bytes
+		return slices.Max(bySite)
 	}
 	for _, j := range jobs {
 		parts = append(parts, missing(j))
@@ -92,18 +93,18 @@ func TestWeightSeeds(t *testing.T) {
 	for seed := range uint64(*weightSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			heavy(t)
-			const settling, span = 3 * time.Second, 6 * time.Second
+			const settling, span = 4 * time.Second, 12 * time.Second
 			r := rand.New(rand.NewPCG(seed, 23))
 			sites := oneOf(r, 2, 3, 3, 4)
 			cfg := cluster(sites, oneOf(r, 1, 2, 3), 4)
 			cfg.coarse, cfg.laneRate = r.IntN(3) > 0, oneOf(r, 1e6, 60e6)
 			var specs [4][4]linkSpec
-			var widest float64
+			var out [4]float64
 			for a := range sites {
 				for b := range a {
 					if delay := oneOf[time.Duration](r, 5, 15, 40, 90) * time.Millisecond; b == a-1 || r.IntN(4) > 0 {
 						specs[a][b], specs[b][a] = randomLink(r, delay), randomLink(r, delay)
-						widest = max(widest, specs[a][b].capacity, specs[b][a].capacity)
+						out[a], out[b] = out[a]+specs[a][b].capacity, out[b]+specs[b][a].capacity
 					}
 				}
 			}
@@ -117,8 +118,10 @@ func TestWeightSeeds(t *testing.T) {
 			}
 			var rules mesh.Rules
 			weights := make([]float64, oneOf(r, 2, 2, 3))
+			var sum float64
 			for i := range weights {
 				weights[i] = oneOf[float64](r, 1, 1, 1, 0.5, 2, 3)
+				sum += weights[i]
 				if weights[i] != 1 {
 					rules = append(rules, jobRule(fmt.Sprint("job", i), weights[i]))
 				}
@@ -129,15 +132,12 @@ func TestWeightSeeds(t *testing.T) {
 				hosts := oneOf(r, 1, 1, 2, 3)
 				first := r.IntN(5 - hosts)
 				// No step ends while shares are measured.
-				size := widest * (settling + span).Seconds() * float64(sites) / 2 * weight / slices.Max(weights)
+				size := 2 * min(out[0], out[sites-1]) * (settling + span).Seconds() * weight / sum
 				jobs = append(jobs, s.allReduce(fmt.Sprint("job", i), first, hosts, int(size), members...))
 				t.Logf("%d hosts from %d, at sites %v of %d with %d relays", hosts, first, members, sites, cfg.relays[0])
 			}
 			s.wait(settling)
 			s.expectShares(jobs, weights, span)
-			t.Log(specs[:sites], s.stats(), cfg.coarse, cfg.laneRate) //DBG
-			for _, j := range jobs { t.Log(j.commits) } //DBG
-			for _, p := range s.live(hostRole) { if len(p.host.core.Paths())>0 {t.Log(p.machine, p.host.core.Paths(), p.host.core.Stats().ResentFor) }} //DBG
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -58,4 +59,19 @@ func (r *Relay) spend(now time.Time, to mesh.Site, class wire.Class, size int) {
 
 func timeAt(rate float64, bytes int) time.Duration {
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+// Share returns the part of the trunks to some sites that one class of this node has. It counts the whole of a lane that no other party is using.
+func (s *Set) Share(sites []mesh.Site, class wire.Class) float64 {
+	var own, all float64
+	for _, to := range sites {
+		for r := range s.active(to, nil) {
+			l := &r.status[to]
+			own, all = own+l.Rate*cmp.Or(l.Parts[class].Share(), 1), all+l.Rate
+		}
+	}
+	if all == 0 {
+		return 1
+	}
+	return own / all
 }

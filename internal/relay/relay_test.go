@@ -71,7 +71,8 @@ func (r *rig) drain(to mesh.Site) (kinds [256]int) {
 var chunkData = make([]byte, wire.ChunkSize)
 
 func chunk(class wire.Class, source uint16, route ...mesh.Site) *wire.Frame {
-	return wire.Clear(wire.Header{Class: class, Source: source, Route: route}, wire.Packet{From: 1, Number: 1, Payload: chunkData})
+	parties := [wire.Classes]mesh.Party{wire.Collective: mesh.PartyOfJob("train")}
+	return wire.Clear(wire.Header{Class: class, Badge: mesh.Rules{}.Badge(parties[class]), Source: source, Route: route}, wire.Packet{From: 1, Number: 1, Payload: chunkData})
 }
 
 func TestAClientIsKeptToItsRole(t *testing.T) {

@@ -29,11 +29,11 @@ func TestAPathsShareFollowsThePairsThatNeedItsLinks(t *testing.T) {
 
 func TestAPaceHoldsOneClassUntilTheQueuesHaveGone(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	p := &Path{Sites: []mesh.Site{0, 1, 2}, Capacity: 1e6, window: MinWindow}
+	p := &Path{Sites: []mesh.Site{0, 1, 2}, Capacity: 1e6, windows: [wire.Classes]window{wire.Collective: {size: MinWindow}, wire.Bulk: {size: MinWindow}}}
 	sent := now
 	p.Slow(now, wire.Bulk, sent)
 	paced := p.Depart(now, 1, wire.Bulk, wire.ChunkSize)
-	p.Land(wire.Collective, wire.ChunkSize)
+	p.Land(wire.Bulk, wire.ChunkSize)
 	now = now.Add(time.Second)
 	p.AdjustPace(now, wire.Bulk, sent, JamTime)
 	if !paced || p.AskWindow(now, wire.Bulk) || !p.AskWindow(now, wire.Collective) {

@@ -32,6 +32,10 @@ var hooks = []hook{
 		}
 		`},
 	{file: "host/transport/queue.go", at: "if l.overtaking > mostOvertaking*l.first.size", after: " && !plant.On(plant.BarePriorities)"},
+	{file: "host/transport/flight.go", at: "h.Badge = t.Parties.badgeOf(now, m, len(p.Sites) > 1)", after: `
+		if plant.On(plant.ShareByHost) {
+			h.Badge.Party += uint32(t.cfg.Self.ID)
+		}`},
 	{file: "relay/lane/rate/trial.go", at: "switch rise := met - before; {", before: `if plant.On(plant.FalseTie) {
 			met = made
 		}

@@ -45,6 +45,7 @@ const (
 	BarePriorities Bug = "bare-priorities" // nothing bounds how long a message is overtaken
 	BusyStalls     Bug = "busy-stalls"     // a stream that is not read counts as work for its link
 	BlindRetries   Bug = "blind-retries"   // early chunks are refused, and not deferred
+	ShareByHost    Bug = "share-by-host"   // each of a job's hosts has a share of its own
 
 	// Where old processes wake.
 	StaleView    Bug = "stale-view"    // relays go back to an old view, which so gets a second successor

@@ -52,6 +52,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late|was silent for only",
 		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
 		plant.BarePriorities:   "less than a share",
+		plant.ShareByHost:      "off its weight",
 		plant.BusyStalls:       "less than a share: .*background true",
 		plant.BlindRetries:     "less than a share",
 		plant.LostNotice:       "has not finished the step",
@@ -123,6 +124,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestGraceSeeds"}
 	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
 		return []string{"TestShareSeeds"}
+	case plant.ShareByHost:
+		return []string{"WeightsThatChange"}
 	case plant.FalseTie:
 		return []string{"TestMetroSeeds"}
 	case plant.GraceHang:

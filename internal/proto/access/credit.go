@@ -25,7 +25,11 @@ func share(l *wire.LaneStatus, class wire.Class) float64 { return max(l.Rate*l.P
 // Window returns the bytes of one class that one client may have queued at a
 // lane. A client with nothing queued may always send one chunk.
 func Window(l *wire.LaneStatus, class wire.Class) int {
-	return int(min(l.Rate*QueueTime.Seconds(), maxQueue) * l.Part(class))
+	queue := min(l.Rate*QueueTime.Seconds(), maxQueue)
+	if l.Parts[class] > 0 { // a party that has no chunk waiting at one of a trunk's lanes loses its turn there
+		queue = max(queue, 2*wire.ChunkSize)
+	}
+	return int(queue * l.Part(class))
 }
 
 // spent returns the bytes of a class whose credit has yet to come back.

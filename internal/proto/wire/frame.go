@@ -20,6 +20,9 @@ const (
 	// is 40 packets of 1,500 bytes, and with parity still one offloaded write.
 	ChunkSize = 56 << 10
 
+	// BadgeSize is what a chunk's header has more than a control frame's.
+	BadgeSize = 6
+
 	// SmallFrame is the size of the smallest buffer.
 	SmallFrame = 2 << 10
 	// The others have padRoom to spare, for a lane to pad its last shard.
@@ -115,7 +118,6 @@ const (
 	offClass, offFlags, offHop, offWait = 1, 2, 3, 4
 	offSource, offDest, offRouteLen     = 6, 8, 10
 	fixedHeader                         = 11
-	badgeSize                           = 6
 
 	waitUnit = 100 * time.Microsecond
 )
@@ -198,7 +200,7 @@ func headerSize(class Class, sites int) int {
 	if class == Control {
 		return fixedHeader + sites
 	}
-	return fixedHeader + sites + badgeSize
+	return fixedHeader + sites + BadgeSize
 }
 
 // New returns a frame with the header written, and room to append size bytes.

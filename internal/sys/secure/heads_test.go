@@ -31,9 +31,9 @@ func TestOnlyWhatAHostHasSealedCrossesAsItIs(t *testing.T) {
 		asItIs     bool
 	}{
 		"a chunk":         {chunk(2, 3000, nil), chunk(2, 3000, nil), true},
-		"a lent one":      {chunk(12, wire.ChunkSize, new(wire.Loan)), chunk(12, wire.ChunkSize, nil), true},
+		"a lent one":      {chunk(6, wire.ChunkSize, new(wire.Loan)), chunk(6, wire.ChunkSize, nil), true},
 		"a short one":     {chunk(2, 100, nil), chunk(2, 100, nil), false},
-		"a long route":    {chunk(13, 3000, new(wire.Loan)), chunk(13, 3000, nil), false},
+		"a long route":    {chunk(7, 3000, new(wire.Loan)), chunk(7, 3000, nil), false},
 		"a clear packet":  {hello, hello, false},
 		"any other frame": {table, table, false},
 	} {

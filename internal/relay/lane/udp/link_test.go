@@ -375,6 +375,9 @@ func (f *flow) Next(_ time.Time, controlOnly bool) *wire.Frame {
 
 func (f *flow) frame(class wire.Class, size int) *wire.Frame {
 	number := len(f.sizes)
+	if class != wire.Control { // the size includes its badge
+		size = max(size-wire.BadgeSize, 0)
+	}
 	f.sizes, f.arrived = append(f.sizes, size), append(f.arrived, 0)
 	frame := wire.New(wire.Header{Kind: wire.KindPacket, Class: class, Flags: f.flags}, 4+size)
 	frame.B = append(binary.BigEndian.AppendUint32(frame.B, uint32(number)), content(number, size)...)

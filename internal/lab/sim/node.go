@@ -133,6 +133,7 @@ func (p *process) startHost(relays []uint8) {
 	core := endpoint.New(transport.Config{Self: p.machine.host(), Hosts: w.hosts, Relays: relays, Multipath: !w.direct,
 		Credentials: badge.Of(p.machine.host()), Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, names, p.now())
 	core.SetRelaysOfSites(w.relaysOfSites())
+	core.Parties.SetRules(w.rules)
 	if w.memory > 0 {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)

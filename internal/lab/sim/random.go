@@ -65,6 +65,9 @@ func RunKinds(seed uint64, log io.Writer) (Result, error) {
 }
 
 func run(seed uint64, cfg config, log io.Writer) (Result, error) {
+	if r := rand.New(rand.NewPCG(seed, 6)); r.IntN(3) == 0 {
+		cfg.rules = mesh.Rules{{Pattern: mesh.PartyOfJob("j"), Weight: mesh.WeightOf(oneOf(r, 0.1, 0.5, 4, 100))}}
+	}
 	w := newWorld(seed, cfg)
 	w.log = log
 	w.logf("relays %v, hosts %v, controller at %d, coarse %v, direct %v, memory %d", w.relays, w.hosts, w.controller, w.coarse, w.direct, w.memory)

@@ -43,16 +43,17 @@ import (
 type config struct {
 	relays, hosts []int // how many each site has
 	link          func(from, to int) linkSpec
-	controller    int     // its site
-	laneRate      float64 // see relay.Config
-	memory        int     // if not 0, the size of each of an endpoint's pools, so that little work can fill them
-	block         int     // if not 0, in place of access.Block, so that a small site has circles
-	direct        bool    // no detours for speed
-	steady        bool    // nothing will fail, so coarse lanes need keep no copies
-	coarse        bool    // lanes carry whole frames: see coarse.go
-	stolen        bool    // machines lose time, or handle few packets
-	adders        bool    // leaders name them at random
-	everyKind     bool    // of operation is drawn
+	controller    int        // its site
+	laneRate      float64    // see relay.Config
+	memory        int        // if not 0, the size of each of an endpoint's pools, so that little work can fill them
+	block         int        // if not 0, in place of access.Block, so that a small site has circles
+	direct        bool       // no detours for speed
+	steady        bool       // nothing will fail, so coarse lanes need keep no copies
+	coarse        bool       // lanes carry whole frames: see coarse.go
+	stolen        bool       // machines lose time, or handle few packets
+	adders        bool       // leaders name them at random
+	everyKind     bool       // of operation is drawn
+	rules         mesh.Rules // the cluster file's shares
 }
 
 // world is one run.

@@ -297,7 +297,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 		o.fw.forward(now, o.take(now, o.shares.next()))
 	}
 	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.fw.clock.read(now), Back: o.back.Capacity,
-		Crowded: o.asideMemory > 0}
+		Crowded: o.asideMemory > 0, Thrifty: o.policy().Thrifty()}
 	if !o.active {
 		advice.Standby = len(o.fw.cfg.Relays)
 	}

@@ -17,7 +17,7 @@ const (
 	// rateSlack of the rate is always given up, since the last of it may cost any amount, and is within the error of the measurements.
 	rateSlack = 0.005
 	// backlogSpend is how much more a mix may cost that evens out backlogs.
-	backlogSpend = 0.02
+	backlogSpend = 0.002
 	// A forest's weight of money is searched for in so many rounds.
 	thriftRounds = 8
 )

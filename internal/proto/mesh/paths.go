@@ -129,7 +129,10 @@ func (w *Work) Add(other Work) {
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions, Statuses: w.Statuses, Soon: w.Soon, Uses: w.Uses}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: slices.Clone(w.Motions), Statuses: w.Statuses, Soon: w.Soon, Uses: w.Uses}
+	for i := range rest.Motions {
+		rest.Motions[i].Outstanding = 0
+	}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites, Direct: j.Direct})
 	}

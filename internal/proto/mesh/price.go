@@ -30,6 +30,9 @@ type Tariff struct {
 	Slowdown uint32
 }
 
+// Thrifty reports whether a link's bytes cost money, and the operator will give up time to save that.
+func (p Policy) Thrifty() bool { return p.Price > 0 && p.Slowdown > 0 }
+
 // TariffOf returns that of a site's links, given their policies.
 func TariffOf(policies []Policy) (t Tariff) {
 	for to, p := range policies {

@@ -74,6 +74,8 @@ func PurposeOf(f *wire.Frame) mesh.Purpose {
 type Advice struct {
 	// Crowded says that the source has long had more frames than the lane can carry.
 	Crowded bool
+	// Thrifty says that a chunk's parity would cost more than the round trip that it may save: see mesh.Policy.
+	Thrifty bool
 	Pace    mesh.Pace     // the zero value, until the lead has spoken
 	Cap     float64       // the lane's part of the operator's, in bytes a second; 0 for none
 	Clock   time.Duration // the site's, as the time since 1970

@@ -76,7 +76,8 @@ type Sender struct {
 	jumbo bool // this machine's own network carries jumbo frames
 
 	up         bool
-	crowded    bool          // see lane.Advice
+	crowded    bool // see lane.Advice
+	thrifty    bool
 	drained    bool          // there was nothing to send when the pace last allowed it
 	pace       time.Duration // when the next batch may go
 	unfed      time.Duration // when that last ended: such time is not made up for
@@ -360,7 +361,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	}
 	switch {
 	case f.control && frame.Kind() == wire.KindGossip && s.rate.Loss() < gossipLoss: // the next replaces it
-	case (s.crowded || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case (s.crowded || (s.thrifty && !f.control) || s.thronged() || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
@@ -539,6 +540,6 @@ func (s *Sender) report(now time.Time) {
 	}
 	s.reported, s.unreported, s.delivered = s.now, mesh.Sent{}, 0
 	advice := s.source.Report(now, state)
-	s.crowded = advice.Crowded
+	s.crowded, s.thrifty = advice.Crowded, advice.Thrifty
 	s.rate.Follow(s.now, advice)
 }

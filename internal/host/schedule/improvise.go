@@ -95,7 +95,8 @@ func (t *tolls) weighMoney() {
 	const mostSlowdown = 30 // so that the weight stays finite
 	allowed := improviseHorizon * (1 + min(t.slowdown, mostSlowdown))
 	slices.Sort(tolls)
-	t.perMoney = tolls[len(tolls)*4/5] * math.Exp(allowed/steepness) * priced / price
+	// Tolls rise gently, so the whole of that would buy savings with time even where none is allowed.
+	t.perMoney = tolls[len(tolls)*4/5] * (math.Exp(allowed/steepness) - 0.75*math.Exp(improviseHorizon/steepness)) * priced / price
 }
 
 // cheapest returns the least that each rank could pay for a parent.

@@ -24,7 +24,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
 - [hauls.md](hauls.md): finding the long haul that two metros' links share, and using one of them
 - [prices.md](prices.md): the cheapest plan within a slowdown
-- [shares.md](shares.md): overlapping jobs' detours, and a design for weights
+- [shares.md](shares.md): jobs share links by weight; overlapping jobs' detours
 - [narrow-sites.md](narrow-sites.md): among many sites, a narrow uplink is kept for its own work
 - [probes.md](probes.md): five faults of the probes before a step
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level

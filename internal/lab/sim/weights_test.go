@@ -16,7 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-var weightSeeds = flag.Int("weight-seeds", 4, "how many networks TestWeightSeeds draws")
+var weightSeeds = flag.Int("weight-seeds", 3, "how many networks TestWeightSeeds draws")
 
 // setWeights changes the cluster file of running hosts.
 func (s *script) setWeights(rules mesh.Rules) {

@@ -32,6 +32,8 @@ type Config struct {
 
 // Job is what one host's attempts at a job's steps share.
 type Job struct {
+	Party mesh.Party // whose share of the links it takes
+
 	host *Host
 	id   uint64
 	cfg  Config
@@ -55,7 +57,8 @@ type Job struct {
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
-	mostGroups int                // that this host has had
+	forecast   forecast
+	mostGroups int // that this host has had
 
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go

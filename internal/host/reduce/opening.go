@@ -18,8 +18,9 @@ import (
 // group's first operation, and no member votes without it. So if the step commits they all have it, and they
 // all use it until another commits or the view changes. An abort changes nothing, and no clock or plan has a say.
 
-// tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening.
-const tinyBytes = 1 << 10
+// tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening, unless its group and
+// its place in that add up to mostTiny. So many are not tiny together, and going direct takes three times the chunks among six sites.
+const tinyBytes, mostTiny = 1 << 10, 1 << 10
 
 // directTime is about the delay that going direct saves, and so the most that it may keep the slowest host busy.
 const directTime = 50 * time.Millisecond
@@ -110,7 +111,8 @@ func (o *Op) takePlace() {
 		onLink /= len(j.sites)
 	}
 	rounded := o.spec.Kind == AllReduce && o.codec().Lossy() // each root would have its own term exact
-	o.direct = j.cfg.Schedule == Auto && !rounded && onLink <= max(o.opening().Direct-g.direct, tinyBytes)
+	tiny := onLink <= tinyBytes && uint64(o.name.Group)+uint64(o.name.Index) < mostTiny
+	o.direct = j.cfg.Schedule == Auto && !rounded && (tiny || onLink <= max(o.opening().Direct-g.direct, 0))
 	if o.direct {
 		g.direct += onLink
 	}

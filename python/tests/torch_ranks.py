@@ -4,6 +4,7 @@ import sys
 import time
 from datetime import timedelta
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
@@ -16,6 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 import braid
 import braid.torch
 from braid.torch._data import _collectives
+from braid.torch._models import _written
 from braid.torch._steps import _pipeline
 
 CASES, STORE = sys.argv[1:3]
@@ -285,6 +287,46 @@ def small_calls_share_steps():
     braid.torch.iteration(0)
 
 
+def objects_take_one_commit():
+    init()
+    job, gathered, sent = dist.group.WORLD.sync.job, [None] * WORLD, ["y" * RANK, RANK]
+    dist.all_gather_object(gathered, "x" * RANK)
+    assert job.commits == 1 and gathered == ["x" * rank for rank in range(WORLD)]
+    dist.broadcast_object_list(sent, 1)
+    assert job.commits == 2 and sent == ["y", 1]
+    dist.gather_object(RANK, gathered if LAST else None, WORLD - 1)
+    assert job.commits == 3 and (not LAST or gathered == list(range(WORLD)))
+    with mock.patch.object(torch.Tensor, "resize_", side_effect=MemoryError), pytest.raises(MemoryError):  # between its two calls
+        dist.all_gather_object(gathered, 0)
+    dist.all_reduce(mine(1, dtype=torch.int64))
+    assert job.commits == 5
+
+
+def a_small_all_to_all_travels_with_its_sizes():
+    init()
+    for dtype, most, travels_apart in (torch.float32, 0, False), (torch.bfloat16, 3, False), (torch.complex128, 3, False), (torch.float32, 5000, True):
+        count = lambda sender, receiver: most if (sender, receiver) == (1, WORLD - 1) else (sender + receiver) % 3
+        part = lambda sender, receiver: (torch.arange(count(sender, receiver)) + 10 * sender + receiver).to(dtype)
+        outputs = [torch.zeros(count(rank, RANK), dtype=dtype) for rank in range(WORLD)]
+        with mock.patch.object(braid.Step, "launch", autospec=True, side_effect=braid.Step.launch) as launch:
+            dist.all_to_all(outputs, [part(RANK, rank) for rank in range(WORLD)])
+        assert all(torch.equal(output, part(rank, RANK)) for rank, output in enumerate(outputs))
+        assert [call.args[1] for call in launch.call_args_list] == ["all_gather", "all_reduce"] + ["all_to_all"] * travels_apart
+
+
+def passes_that_reduce_nothing_walk_no_modules_and_read_no_large_weights():
+    init()
+    table = torch.nn.Embedding.from_pretrained(torch.ones(64, 4))
+    model = DistributedDataParallel(torch.nn.Sequential(table, torch.nn.Linear(4, 4)))
+    walk = mock.patch.object(model.module, "named_parameters", side_effect=AssertionError)
+    read = mock.patch.multiple(_written, digest=mock.Mock(side_effect=AssertionError), flatten=mock.Mock(side_effect=AssertionError))
+    with mock.patch.object(_written, "_ALWAYS_READ", 1000), model.no_sync():
+        model(torch.arange(3)).sum().backward()
+        with walk, read:
+            model(torch.arange(3)).sum().backward()
+    model(torch.arange(3)).sum().backward()
+
+
 def a_forward_pass_needs_no_backward_pass():
     init()
     network = Scales()
@@ -363,6 +405,10 @@ def waits_show_in_a_profile():
     with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
         dist.all_reduce(mine(1))
     assert "braid::wait" in [event.name for event in profile.events()]
+    with torch.profiler.profile(experimental_config=torch.profiler._ExperimentalConfig(profile_all_threads=True)) as profile:
+        dist.all_reduce(mine(100))
+    stages = ["bucket", *["await the site", "reduce in the site", "gather in the site"] * (PER_SITE > 1)]
+    assert {event.name for event in profile.events() if "braid" in event.name} == {f"braid::{name}" for name in ("wait", *stages)}
 
 
 for case in CASES.split(","):

@@ -136,6 +136,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	self := e.transport.Self()
 	j.reduction = e.NewJob(j.id, reduce.Config{Schedule: cfg.Schedule, Reproducible: cfg.Reproducible, Codec: cfg.Codec,
 		ErrorFeedback: cfg.ErrorFeedback, SliceSize: cfg.SliceSize, Groups: max(cfg.Groups-cfg.Dealt, 0), FirstDealt: cfg.FirstDealt, Dealt: cfg.Dealt})
+	j.reduction.Party = mesh.PartyOfJob(cfg.Name)
 	j.setMembers(cfg.Hosts, cfg.Weights)
 	j.local = j.placement.Dealt[j.rank]
 	e.joins++

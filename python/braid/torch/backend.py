@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import threading
 import time
@@ -24,7 +25,7 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _alone, _compat, _ray, _trainers
+from . import _alone, _compat, _objects, _ray, _trainers
 from ._checkpoints import mark_as_across_sites, refuse_mixed_saves, save_to_each_disk
 from ._compat.autograd import in_backward
 from ._data import _collectives
@@ -35,7 +36,7 @@ from ._data._site import Site, native_group, threads_group
 from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
 from ._models import _ddp, _start
-from ._models._sharded import ShardedAcrossSites
+from ._models._across import ShardedAcrossSites, Traffic
 from ._models.fsdp import Unadapted
 from ._steps._futures import Callbacks, caller
 from ._steps._position import Iteration, Script
@@ -194,7 +195,8 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
         if timeout := in_seconds(opts.timeout):
             collectives = tuple(replace(collective, timeout=timeout) for collective in collectives)
         self.collectives += 1
-        return self._sync_for_collective().start(*collectives, outputs=outputs, in_order=in_order)
+        sync = self._sync_for_collective()
+        return _objects.start(sync, collectives, lambda: sync.start(*collectives, outputs=outputs, in_order=in_order))
 
     def _check_for_nan(self, inputs: Sequence[Tensor]) -> None:
         """PyTorch's own check hooks only calls that pass through C++."""
@@ -249,6 +251,10 @@ class BraidProcessGroup(_compat.groups.ProcessGroup):
     @overloaded()
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
         return self._start(opts, self._calls.all_gather_single(output, tensor))
+
+    @functools.cached_property
+    def fsdp_traffic(self) -> Traffic:
+        return Traffic(self.sync, self._calls, self.size(), functools.partial(self._start, Options()))
 
     def _follow_fsdp(self, unit: Any) -> None:
         """FSDP2 needs no adapter to shard across the sites, but its passes are compared all the same."""

@@ -42,6 +42,9 @@ func (j *Job) lenders(now time.Time, group uint32, rank int, c *column) (l lende
 		pace = min(c.linkPace, c.slowest)
 	}
 	for i, r := range o.rooms {
+		if j.host.access.Table.Lag(j.sibling(group, rank, uint8(i+1))).Wait > 0 { // the table shows that long before its next answer does
+			continue
+		}
 		rate, work := r.rate*scale, r.work/o.member.work
 		if !r.limited && r.rate > 0 { // it has only had less to do
 			rate = max(rate, l.rates[0])

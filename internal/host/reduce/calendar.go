@@ -70,5 +70,5 @@ func (o *Op) fromCalendar(now time.Time) (bytes int, trees []*schedule.Trees) {
 	if bytes == 0 || o.attempt.step >= j.forecast.until || !j.scheduler.WantsCalendar(now, j.expects()) {
 		return 0, nil
 	}
-	return bytes, j.scheduler.FromCalendar((bytes + j.cfg.SliceSize - 1) / j.cfg.SliceSize)
+	return bytes, j.scheduler.FromCalendar(now, (bytes+j.cfg.SliceSize-1)/j.cfg.SliceSize)
 }

@@ -33,6 +33,8 @@ const (
 	mostCalendarRanks = 16
 	// So does the time for which a calendar is kept, which holds drafts to about a fiftieth of a processor.
 	lifePerPair = 25 * time.Millisecond
+	// A calendar is given up once one of its links would take so many times as long as the whole.
+	outgrown = 1.5
 	// slotGap is what a chunk is taken to lose at each hop, besides the rest of its slot.
 	slotGap = 0.01
 )
@@ -40,8 +42,9 @@ const (
 // calendar is the trees of a whole step. It is never modified.
 type calendar struct {
 	parts []part
-	trees []*Trees // by part; like trees are together
-	trip  float64  // the seconds that it takes beyond the links' least
+	trees []*Trees  // by part; like trees are together
+	trip  float64   // the seconds that it takes beyond the links' least
+	needs []float64 // by pair of ranks: the bytes a second that it has of their link
 	made  time.Time
 }
 
@@ -69,13 +72,13 @@ func (s *Scheduler) WantsCalendar(now time.Time, bytes float64) bool {
 		bytes >= leastCalendar && bytes <= s.estimate(now).Rate*longestCalendar.Seconds()
 }
 
-// Draft begins a calendar for such a step, or goes on with one that was shelved. It returns nil if the last is recent. starsUp is as for Next.
+// Draft begins a calendar for such a step, or goes on with one that was shelved. It returns nil if the last is recent, and holds. starsUp is as for Next.
 func (s *Scheduler) Draft(now time.Time, bytes float64, starsUp bool) *Draft {
 	if d := s.shelved; d != nil {
 		s.shelved = nil
 		return d
 	}
-	if n := time.Duration(len(s.sites)); s.calendar != nil && now.Sub(s.calendar.made) < n*n*lifePerPair {
+	if n := time.Duration(len(s.sites)); s.calendarHolds(now) && now.Sub(s.calendar.made) < n*n*lifePerPair {
 		return nil
 	}
 	k := s.estimate(now)
@@ -143,12 +146,15 @@ func (d *Draft) Adopt(now time.Time) {
 	slices.SortFunc(d.parts, func(a, b part) int {
 		return cmp.Or(a.root-b.root, slices.Compare(a.parent[summing][:], b.parent[summing][:]), slices.Compare(a.parent[spreading][:], b.parent[spreading][:]))
 	})
-	c := &calendar{parts: d.parts, trip: d.trip, made: now}
+	c := &calendar{parts: d.parts, trip: d.trip, needs: make([]float64, len(d.edges)), made: now}
 	for _, p := range d.parts {
 		t := Trees{Root: p.root}
 		for rank := range d.ranks {
 			t.Reduce, t.Spread = append(t.Reduce, mesh.Site(p.parent[summing][rank])), append(t.Spread, mesh.Site(p.parent[spreading][rank]))
-			for _, slot := range p.slot {
+			for phase, slot := range p.slot {
+				if edge := d.edgeOf(phase, int(p.parent[phase][rank]), rank); d.edges[edge].hops == 1 && rank != p.root {
+					c.needs[edge] += d.bytes / (d.span * slots)
+				}
 				t.due = append(t.due, uint8(min(float64(slot[rank])*d.span/dueUnit.Seconds(), 255)))
 			}
 		}
@@ -157,11 +163,28 @@ func (d *Draft) Adopt(now time.Time) {
 	d.scheduler.calendar = c
 }
 
-// FromCalendar returns trees for so many slices, or fewer for runs of them, or nil if there is no calendar.
+// calendarHolds reports whether there is one, and none of its links has since gone down or collapsed.
+func (s *Scheduler) calendarHolds(now time.Time) bool {
+	if s.calendar == nil {
+		return false
+	}
+	table, n := s.Table(now), len(s.sites)
+	for edge, need := range s.calendar.needs {
+		if from, to := s.sites[edge/n], s.sites[edge%n]; need > 0 && (!table.Up(from, to) || need > outgrown*table[from].Links[to].CapacityOrAssumed()) {
+			return false
+		}
+	}
+	return true
+}
+
+// FromCalendar returns trees for so many slices, or fewer for runs of them, or nil if no calendar holds.
 // The soonest come first. Successive calls take its parts in turn.
-func (s *Scheduler) FromCalendar(count int) (trees []*Trees) {
+func (s *Scheduler) FromCalendar(now time.Time, count int) (trees []*Trees) {
 	const stride = 159 // prime to the parts, and near their number over the golden ratio
-	for i := 0; s.calendar != nil && i < min(count, calendarParts); i++ {
+	if !s.calendarHolds(now) {
+		return nil
+	}
+	for range min(count, calendarParts) {
 		s.dealt = (s.dealt + stride) % calendarParts
 		trees = append(trees, s.calendar.trees[s.dealt])
 	}

@@ -39,7 +39,7 @@ func TestACalendarCanBeReadWhateverTheTableSays(t *testing.T) {
 		}
 		tried++
 		s, _ := drafted(table, sites, tried%2 == 0)
-		sent := &Opening{Bytes: 1, Trees: s.FromCalendar(2 * calendarParts)}
+		sent := &Opening{Bytes: 1, Trees: s.calendar.trees}
 		r := wire.NewReader(sent.Append(nil))
 		if got := ReadOpening(&r, sites.Len()); !reflect.DeepEqual(got, sent) {
 			t.Fatalf("%+v is read as %+v", sent, got)
@@ -59,7 +59,7 @@ func TestACalendarKeepsToItsLinksAndSendsNothingBeforeItHasCome(t *testing.T) {
 	draftAt(s, time.Unix(2e9, 0), false) // with no plan, the first begins from a poor guess
 	d := draftAt(s, time.Unix(3e9, 0), false)
 	whole, bytes := d.span*slots, map[[2]int]float64{}
-	for _, trees := range s.FromCalendar(calendarParts) {
+	for _, trees := range s.FromCalendar(time.Unix(3e9, 0), calendarParts) {
 		for rank := range 6 {
 			if rank == trees.Root {
 				continue
@@ -85,6 +85,24 @@ func TestACalendarKeepsToItsLinksAndSendsNothingBeforeItHasCome(t *testing.T) {
 	}
 	if whole > d.busy+0.15 { // two hops of 0.025 s, and their slots
 		t.Errorf("it takes %.3f s, where the links need %.3f", whole, d.busy)
+	}
+}
+
+func TestACalendarIsGivenUpWithItsLinks(t *testing.T) {
+	for name, spoil := range map[string]func(*mesh.Link){"down": func(l *mesh.Link) { l.Up = false }, "collapsed": func(l *mesh.Link) { l.Capacity /= 10 }} {
+		table, now := evenTable(4, 100e6), time.Unix(1e9, 0)
+		s, _ := drafted(table, mesh.Below(4), false)
+		if len(s.FromCalendar(now, 9)) != 9 || s.Draft(now, 10e6, false) != nil {
+			t.Fatal("a new calendar does not hold")
+		}
+		spoil(&table[1].Links[2])
+		if s.FromCalendar(now, 9) != nil {
+			t.Errorf("it holds with a link %s", name)
+		}
+		draftAt(s, now, false)
+		if s.FromCalendar(now, 9) == nil {
+			t.Errorf("with a link %s, the next does not hold", name)
+		}
 	}
 }
 

@@ -18,8 +18,9 @@ import (
 // group's first operation, and no member votes without it. So if the step commits they all have it, and they
 // all use it until another commits or the view changes. An abort changes nothing, and no clock or plan has a say.
 
-// tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening.
-const tinyBytes = 1 << 10
+// tinyBytes fit one packet. An operation that needs no more of a link goes direct, whatever the opening, unless its group and
+// its place in that add up to mostTiny. So many are not tiny together, and going direct takes three times the chunks among six sites.
+const tinyBytes, mostTiny = 1 << 10, 1 << 10
 
 // directTime is about the delay that going direct saves, and so the most that it may keep the slowest host busy.
 const directTime = 50 * time.Millisecond
@@ -61,7 +62,7 @@ func (o *Op) open(now time.Time) {
 		return
 	}
 	agreed, g := o.opening(), o.strand()
-	for ; o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && o.assigned < len(o.slices); o.assigned++ {
+	for ; o.takesOpening() && o.assigned < len(o.slices); o.assigned++ {
 		size := o.slices[o.assigned].size
 		at := g.covered + phased(o.name.Group, size)
 		if at >= agreed.Bytes {
@@ -75,6 +76,11 @@ func (o *Op) open(now time.Time) {
 		o.setTrees(now, o.assigned, t, j.plannedModes())
 		g.covered += size
 	}
+}
+
+// takesOpening reports whether the operation's slices can have an opening's trees.
+func (o *Op) takesOpening() bool {
+	return o.spec.Kind == AllReduce && !o.spec.multipliesFloats() && !o.direct
 }
 
 // phased returns a part of whole that is spread evenly over groups. A group's share of an opening may be less than a slice.
@@ -105,7 +111,8 @@ func (o *Op) takePlace() {
 		onLink /= len(j.sites)
 	}
 	rounded := o.spec.Kind == AllReduce && o.codec().Lossy() // each root would have its own term exact
-	o.direct = j.cfg.Schedule == Auto && !rounded && onLink <= max(o.opening().Direct-g.direct, tinyBytes)
+	tiny := onLink <= tinyBytes && uint64(o.name.Group)+uint64(o.name.Index) < mostTiny
+	o.direct = j.cfg.Schedule == Auto && !rounded && (tiny || onLink <= max(o.opening().Direct-g.direct, 0))
 	if o.direct {
 		g.direct += onLink
 	}
@@ -127,10 +134,16 @@ func (o *Op) offerOpening(now time.Time) {
 	f := a.fitter(now, o.name.Group, &a.offered)
 	direct := min(float64(whole.Direct), f.slowest*float64(hosts)*directTime.Seconds()/float64(len(j.sites)-1))
 	share := &schedule.Opening{Direct: int(direct) / groups, Bytes: int(min(float64(whole.Bytes/groups)/j.shrinkage.ratio(), math.MaxInt32))}
-	count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
-	for i := range count {
-		planned := whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count]
-		share.Trees = append(share.Trees, o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize)))
+	if bytes, trees := o.fromCalendar(now); trees != nil {
+		share.Bytes, share.Trees = min(bytes, math.MaxInt32), trees
+	} else {
+		count := min(share.Bytes/j.cfg.SliceSize+1, len(whole.Trees))
+		for i := range count {
+			share.Trees = append(share.Trees, whole.Trees[(i*len(whole.Trees)+phased(o.name.Group, len(whole.Trees)))/count])
+		}
+	}
+	for i, planned := range share.Trees {
+		share.Trees[i] = o.nameAdders(f, f.fit(planned, float64(j.cfg.SliceSize)), float64(j.cfg.SliceSize))
 	}
 	encoded := share.Append(nil)
 	o.tellMembers(now, kindOpening, 0, encoded)

@@ -296,8 +296,9 @@ func (o *Op) sendDown(now time.Time, i int, out *parcel) {
 			if down.ranks.Len() > 1 {
 				o.toAdder(now, &down, rank)
 			}
-			yield := spreadLater + 2*j.swings(now) - sl.perHop*time.Duration(sl.trees.HopsDown(rank))
-			sent := o.sendDivertibly(now, rank, down, out, sl.sending(sl.modes.spread, yield))
+			how := sl.sendingDown(rank)
+			how.Priority += int64(2 * j.swings(now))
+			sent := o.sendDivertibly(now, rank, down, out, how)
 			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
 				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
 				a.unheard += sent.work
@@ -315,7 +316,21 @@ func (o *Op) chunk(kind uint8, i int) Message {
 // sendingUp is sending for a rank's partial sum.
 func (sl *slice) sendingUp(rank int) transport.Message {
 	t := sl.trees
+	if t.Timed() {
+		due, _ := t.Due(rank)
+		return sl.sending(sl.modes.reduce, due)
+	}
 	return sl.sending(sl.modes.reduce, -sl.perHop*time.Duration(t.HopsUp(rank)-1+t.HopsDown(t.Root)))
+}
+
+// sendingDown is sending for a result, to a rank.
+func (sl *slice) sendingDown(rank int) transport.Message {
+	t := sl.trees
+	if t.Timed() {
+		_, due := t.Due(rank)
+		return sl.sending(sl.modes.spread, due)
+	}
+	return sl.sending(sl.modes.spread, spreadLater-sl.perHop*time.Duration(t.HopsDown(rank)))
 }
 
 // sending says how to carry a chunk of the slice that yields to others for a time.

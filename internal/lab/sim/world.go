@@ -55,6 +55,8 @@ type config struct {
 	adders        bool    // leaders name them at random
 	moves         bool    // jobs have dealt groups, which move at random
 	everyKind     bool    // of operation is drawn
+
+	rules mesh.Rules // the cluster file's shares
 }
 
 // world is one run.

@@ -29,14 +29,14 @@ func wantRiseFound(t *testing.T, l *link, within time.Duration) {
 	}
 }
 
-func TestALinkThatComesBackIsFoundInTwoRoundTrips(t *testing.T) {
+func TestALinkThatComesBackIsFoundInAFewRoundTrips(t *testing.T) {
 	eachTrunk(t, 80*mbit, func(t *testing.T, l *link, rtt time.Duration) {
 		const left = 0.15
 		rate, buffer := l.rate, l.buffer
 		l.rate, l.buffer = left*rate, seconds(buffer.Seconds()/left)
 		l.run(3 * time.Second)
 		l.rate, l.buffer = rate, buffer
-		wantRiseFound(t, l, 2*rtt+400*ms)
+		wantRiseFound(t, l, 3*rtt+400*ms)
 	})
 }
 

@@ -36,7 +36,7 @@ func TestALinkThatComesBackIsFoundInAFewRoundTrips(t *testing.T) {
 		l.rate, l.buffer = left*rate, seconds(buffer.Seconds()/left)
 		l.run(3 * time.Second)
 		l.rate, l.buffer = rate, buffer
-		wantRiseFound(t, l, 3*rtt+400*ms)
+		wantRiseFound(t, l, 4*rtt+400*ms) // two, unless a probe has just found it low
 	})
 }
 

@@ -42,17 +42,19 @@ func (l *Link) climbs() bool {
 
 func (l *Link) slumped() bool { return l.capacity < slumpShare*l.peak }
 
-// hasRoom reports whether the link seems to carry far more than its capacity. Only the way back to its peak is outside the budget.
+// hasRoom reports whether the link seems to carry far more than its capacity. Only the weaker signs need the budget.
 func (l *Link) hasRoom() bool {
 	switch vanished := l.climb.vanished; {
 	case l.slumped():
 		return vanished || l.calm >= longCalm
+	case l.calm > mesh.SlotTime && l.capacity > risenGain*l.whole:
+		return true
 	case !l.probe.budget.affords(l.trunk.Clock):
 		return false
 	case l.level.wavers(): // a shaper's queue vanishes all the time, but is soon back
 		return l.calm >= 2*longCalm
 	default:
-		return (vanished && l.calm >= longCalm/2) || (l.calm > mesh.SlotTime && l.capacity > risenGain*l.whole)
+		return vanished && l.calm >= longCalm/2
 	}
 }
 

@@ -71,11 +71,11 @@ func (l *Link) climbDue() bool {
 	return c.rate > 0
 }
 
-// learnClimb takes the rate at which a probe arrived. It may have spent tokens, until the link has run further ahead than any bucket lets it.
+// learnClimb takes the rate at which a probe arrived. One that nothing slowed may have spent only tokens, unless work has left none.
 func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	p, c := &l.probe, &l.climb
 	ahead := scale(p.LeadIn+p.Length, rate/l.capacity-1)
-	*c = climb{proved: c.proved || l.unused < ahead/2 || rate < proofGain*l.peak}
+	*c = climb{proved: c.proved || filled || l.unused < ahead/2 || rate < proofGain*l.peak}
 	l.calm, l.unused, l.whole = 0, max(l.unused-max(ahead, 0), 0), max(l.whole, l.capacity)
 	if s.Timed {
 		l.reported = s.Queue
@@ -91,12 +91,7 @@ func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	}
 	l.setCapacity(max(l.capacity, believed))
 	l.become(own)
-	next := l.limited(mesh.Lesser(firstGain*rate, risenGain*l.trunk.Sized))
-	switch {
-	case l.level.wavers():
-	case !filled && next > proofGain*rate:
+	if next := l.limited(mesh.Lesser(firstGain*rate, risenGain*l.trunk.Sized)); !filled && !l.level.wavers() && next > proofGain*p.Rate {
 		c.rate = next
-	case !c.proved:
-		c.rate = p.Rate
 	}
 }

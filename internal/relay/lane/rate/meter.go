@@ -200,6 +200,9 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	m.delay, m.trip, m.arrivals.newest = delay, trip, passage{sent, arrived}
 	if !m.stalled {
 		m.queue = queue
+	}
+	// A probe's slot is timed by its last packet, or the ping behind that, and not by a control frame long after.
+	if !m.stalled && (m.Pause(sent) == 0 || m.Pause(sent-noQueue) == 0) {
 		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
 		m.slots = mesh.AddSlot(m.slots, mesh.Slot{Number: m.Slot(sent), Timed: true, Queue: queue, Early: early})
 	}

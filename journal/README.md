@@ -29,6 +29,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [probes.md](probes.md): five faults of the probes before a step
 - [shapers.md](shapers.md): a probe that nothing slowed is believed only a little, and a link that wavers is held to its level
 - [swings.md](swings.md): links that swing or blink, and why finding rises sooner gained nothing
+- [diversions.md](diversions.md): finding rises, sums and results that choose their ways late, and why `swings` still misses
 - [crowded-links.md](crowded-links.md): paces and sidings, where many paths share a thin link
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [reordering.md](reordering.md): lanes measure how far packets are overtaken

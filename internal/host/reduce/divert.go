@@ -17,7 +17,7 @@ import (
 //	a result  goes first to any other member that it names
 //	          or is left to a member that already holds it: see charge.go
 //
-// So each member still sends one sum and gets one result. See journal/swings.md.
+// So each member still sends one sum and gets one result. See journal/diversions.md.
 
 const (
 	divertEvery = 20 * time.Millisecond

@@ -8,7 +8,7 @@ import (
 
 // Haste takes over a second to find that a link has grown sevenfold, and only if work presses it all that time. But a full link tells of a
 // rise as soon as of a fall: its queue vanishes, faster than its capacity could have served it. Such a link is probed at once, in the midst of its
-// work, and again faster until it slows the probe. So is one that work has found to have more room. See journal/swings.md.
+// work, and again faster until it slows the probe. So is one that work has found to have more room. See journal/diversions.md.
 
 const (
 	// A queue has vanished if vanishedQueue more of it has gone than the capacity explains.

@@ -16,8 +16,8 @@ const (
 	moneyWeight = 5
 	// rateSlack of the rate is always given up, since the last of it may cost any amount, and is within the error of the measurements.
 	rateSlack = 0.005
-	// backlogSpend is how much more a mix may cost that evens out backlogs.
-	backlogSpend = 0.002
+	// backlogSpend is how much more a mix may cost that evens out backlogs, and thriftySpend that from mesh.ThriftySlowdown on.
+	backlogSpend, thriftySpend = 0.02, 0.002
 	// A forest's weight of money is searched for in so many rounds.
 	thriftRounds = 8
 )
@@ -81,7 +81,11 @@ func (g *jobGraph) within(mix []pairing) thrift {
 	if cost == 0 {
 		return thrift{weight: 1 / slices.Max(g.net.price)}
 	}
-	return thrift{weight: 1 / cost, budget: cost * (1 + backlogSpend)}
+	spend := backlogSpend
+	if g.net.slowdown >= mesh.ThriftySlowdown {
+		spend = thriftySpend
+	}
+	return thrift{weight: 1 / cost, budget: cost * (1 + spend)}
 }
 
 // thrifty is the cheapest mix that is fast enough.

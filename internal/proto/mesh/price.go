@@ -12,6 +12,9 @@ const (
 	// MaxPrice and MaxSlowdown bound what the cluster file may say.
 	MaxPrice, MaxSlowdown = 1e6, 100
 
+	// From ThriftySlowdown on, little is spent on parity, probes and backlogs. Below it, the time that those save costs more on the trees: see journal/prices.md.
+	ThriftySlowdown = 0.5
+
 	million = 1e6
 	// Gigabyte is what prices are for.
 	Gigabyte = 1e9
@@ -30,8 +33,8 @@ type Tariff struct {
 	Slowdown uint32
 }
 
-// Thrifty reports whether a link's bytes cost money, and the operator will give up time to save that.
-func (p Policy) Thrifty() bool { return p.Price > 0 && p.Slowdown > 0 }
+// Thrifty reports whether a link's bytes cost money, and the operator will give up much time to save that.
+func (p Policy) Thrifty() bool { return p.Price > 0 && p.Slowdown >= ThriftySlowdown }
 
 // TariffOf returns that of a site's links, given their policies.
 func TariffOf(policies []Policy) (t Tariff) {

@@ -35,7 +35,7 @@ const (
 	maxStalls = 4
 	// A lane that is lane.Slow tries no larger packets, which would cost more than they save. It gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
 	controlLife = 4 * time.Second
-	// And it sends no parity unless it loses slowLoss; nor does one that is crowded or thronged.
+	// And it sends no parity unless it loses slowLoss; nor does one that is crowded or thronged, or a thrifty one with its chunks.
 	slowLoss = 0.05
 	// No lane gives gossip parity unless it loses gossipLoss.
 	gossipLoss = 0.02

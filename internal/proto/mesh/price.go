@@ -12,7 +12,7 @@ const (
 	// MaxPrice and MaxSlowdown bound what the cluster file may say.
 	MaxPrice, MaxSlowdown = 1e6, 100
 
-	// From ThriftySlowdown on, little is spent on parity, probes and backlogs. Below it, the time that those save costs more on the trees: see journal/prices.md.
+	// From ThriftySlowdown on, little is spent on parity and backlogs. Below it, the time that those save costs more on the trees: see journal/prices.md.
 	ThriftySlowdown = 0.5
 
 	million = 1e6

@@ -35,8 +35,6 @@ const (
 	restRatio      = 8
 	slowProbeEvery = 5 * time.Second
 	restProbeEvery = 20 * time.Second
-	// Where money counts for more than time, they are dearProbeEvery apart. Most would be of links that the plan spares for their price.
-	dearProbeEvery = 2 * time.Minute
 
 	// A link is not probed while it has ampleGain times its even part of an uplink.
 	ampleGain = 1.2
@@ -183,9 +181,6 @@ func (l *Link) probeDue() bool {
 	// At rest too, since tables and plans are cut down to fit it.
 	if l.capacity < l.limited(leastPulsing) && now >= l.probe.next+restProbeEvery {
 		return true
-	}
-	if l.trunk.Policy.Thrifty() && now < l.probe.next+dearProbeEvery {
-		return false
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
 	if l.pulsing() || now-l.fullAt <= probeEvery || l.ample() || (l.trunk.Narrowest > 0 && l.trunk.Busy) {

@@ -281,7 +281,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.fw.stats.Link.Add(s.Sent)
 	o.fw.stats.Spent += float64(s.Sent.Total()) / mesh.Gigabyte * o.policy().Price
-	o.delivered.bytes += s.Delivered
+	o.delivered.add(now, s.Delivered)
 	o.fates.report(s)
 	o.keep(now, s.Feedback)
 	o.judge(now, s)
@@ -339,12 +339,19 @@ type meter struct {
 	bytes int // since at
 	at    time.Time
 	rate  float64
+
+	from, to time.Time // the last report before at, and the last of all
 }
+
+func (m *meter) add(now time.Time, bytes int) { m.bytes, m.to = m.bytes+bytes, now }
 
 func (m *meter) read(now time.Time) float64 {
 	const shortest = 30 * time.Millisecond
 	if elapsed := now.Sub(m.at); elapsed >= shortest {
-		*m = meter{0, now, float64(m.bytes) / elapsed.Seconds()}
+		if covered := m.to.Sub(m.from); covered > 2*elapsed && !m.from.IsZero() { // a lane that reports seldom would seem to carry several times its link
+			elapsed = covered
+		}
+		*m = meter{at: now, rate: float64(m.bytes) / elapsed.Seconds(), from: m.to, to: m.to}
 	}
 	return m.rate
 }

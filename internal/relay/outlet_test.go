@@ -115,3 +115,14 @@ func TestAllThatCreditAllowsFitsTheQueueOfAFastLane(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReportIsNotTakenForAFasterLink(t *testing.T) {
+	var m meter
+	at := func(ms int) time.Time { return time.Unix(1e9, 0).Add(time.Duration(ms) * time.Millisecond) }
+	m.add(at(0), 0)
+	m.read(at(160))
+	m.add(at(200), 200e3)
+	if rate := m.read(at(200)); rate != 1e6 {
+		t.Errorf("200 kB in 200 ms are %.0f bytes a second", rate)
+	}
+}

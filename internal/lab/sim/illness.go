@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -145,18 +145,15 @@ type waitingFrame struct {
 func (p *pipe) pump() {
 	w := p.from.world
 	for p.inCards <= max(p.from.ill.window, p.to.ill.window) {
-		order := [...]wire.Class{wire.Control, wire.Collective, wire.Bulk}
-		if p.bulksTurn {
-			order[1], order[2] = order[2], order[1]
+		next := wire.Control
+		for i := wire.Class(0); p.waiting[next].Len() == 0 && i < wire.Classes-1; i++ {
+			next = 1 + (p.lastClass+i)%(wire.Classes-1)
 		}
-		next := slices.IndexFunc(order[:], func(class wire.Class) bool { return p.waiting[class].Len() > 0 })
-		if next < 0 {
+		if p.waiting[next].Len() == 0 {
 			break
 		}
-		if order[next] != wire.Control {
-			p.bulksTurn = order[next] == wire.Collective
-		}
-		f := p.waiting[order[next]].Pop().frame
+		p.lastClass = cmp.Or(next, p.lastClass)
+		f := p.waiting[next].Pop().frame
 		size := len(f.B)
 		p.inCards, p.cardWait = p.inCards+size, w.throughCards(p.from.machine, p.to.machine, size)
 		p.transmit(f, p.cardWait)
@@ -219,7 +216,7 @@ func (p *pipe) unread() (bytes int) {
 // Full implements access.Gauged.
 func (p *pipe) Full(class wire.Class) bool {
 	const fullTime = 20 * time.Millisecond
-	q := &p.waiting[class.Base()]
+	q := &p.waiting[class]
 	return q.Len() > 0 && p.cardWait*time.Duration(q.Len()) >= fullTime
 }
 

@@ -38,8 +38,8 @@ type pipe struct {
 
 	// These serve illness.go.
 	waiting           [wire.Classes]fifo.Queue[waitingFrame]
-	bulksTurn         bool
-	inCards           int // bytes
+	lastClass         wire.Class // of chunks
+	inCards           int        // bytes
 	cardWait          time.Duration
 	delivered, resent int   // packets
 	carried           int   // bytes
@@ -59,7 +59,7 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 
 // Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
-	w, class := p.from.world, f.Class().Base() // before any tampering
+	w, class := p.from.world, f.Class() // before any tampering
 	if p.closed || p.bytes >= portLimit {
 		return false
 	}

@@ -52,6 +52,7 @@ often has no chunk waiting at one. A credit of two chunks for each contested lan
 - **Leaders had been dividing one window among all jobs on the same sites,** by the bytes that each had left. A small step beside a large one got the least window there is. Our first test hid that, since its sizes followed the weights.
 - **Most of the error was the measure's.** A light job's window takes seconds to fill, so it sends well ahead of its results. A log of each lane showed 0.9, 0.6 and 0.3 MB for weights of 3, 2 and 1, in a run that seemed 33% off.
 - **Weights of 100 and 0.01 starved the light job:** a chunk in minutes. Hence the floor of a fiftieth.
+- **A class was first free after a second without a chunk.** Behind a slow card a large job's chunks wait longer, so a small job took its class and queued behind it. It is now free once its last chunk is done.
 - **Six more bytes in a header failed a test of slow hosts.** The cause was older: a lane's late report was divided by too short a time, so a link seemed twice as wide. Mending that took the step from 1.04 to 1.51 s to 0.98 to 1.08, over 16 seeds.
 
 ### What is left

@@ -12,12 +12,8 @@ import (
 // Relays divide each lane among parties, by the badges on their chunks (relay/shares.go). A host only has to keep one
 // party from using up another's credit. So each that is sending holds a class, with queues and credit of its own.
 
-const (
-	// A class is free once its holder has sent nothing for holdTime.
-	holdTime = time.Second
-	// useTime is about how long a party's rate is measured over.
-	useTime = time.Second
-)
+// useTime is about how long a party's rate is measured over.
+const useTime = time.Second
 
 // Parties is those of one host.
 type Parties struct {
@@ -38,9 +34,10 @@ type party struct {
 	lately float64 // and in about the useTime before it
 }
 
+// holder is the party that has a class, or last had it.
 type holder struct {
-	party uint32
-	used  time.Time
+	party  uint32
+	chunks int // that are not done; the class is free if there are none
 }
 
 // SetRules takes the cluster file's. Weights hold from the next chunk that is sent.
@@ -68,6 +65,20 @@ func (ps *Parties) Weighted(now time.Time, name mesh.Party) bool {
 	return ps.find(now, name).badge.Party != 0
 }
 
+// admit gives a chunk its class, until it is released.
+func (ps *Parties) admit(now time.Time, m *Message) {
+	ps.release(m)
+	m.Class, m.admitted = ps.classOf(now, m), true
+	ps.holders[m.Class].chunks++
+}
+
+func (ps *Parties) release(m *Message) {
+	if m.admitted {
+		m.admitted = false
+		ps.holders[m.Class].chunks--
+	}
+}
+
 // classOf returns a chunk's: that which its party holds, or else the first of its kind that is free, or else it shares one.
 func (ps *Parties) classOf(now time.Time, m *Message) wire.Class {
 	id, first := ps.find(now, m.Party).badge.Party, m.Class.Base()
@@ -84,14 +95,14 @@ func (ps *Parties) classOf(now time.Time, m *Message) wire.Class {
 			chosen = class
 			break
 		}
-		if chosen == wire.Control && now.Sub(h.used) >= holdTime {
+		if chosen == wire.Control && h.chunks == 0 {
 			chosen = class
 		}
 	}
 	if chosen == wire.Control {
 		return first + wire.ClassStride*wire.Class(id%uint32((wire.Classes-first+1)/wire.ClassStride))
 	}
-	ps.holders[chosen] = holder{id, now}
+	ps.holders[chosen].party = id
 	if i, used := slices.BinarySearch(ps.ranks, chosen); !used {
 		ps.ranks = slices.Insert(ps.ranks, i, chosen)
 		if chosen.Base() == wire.Collective {
@@ -104,9 +115,6 @@ func (ps *Parties) classOf(now time.Time, m *Message) wire.Class {
 // badgeOf returns that of a chunk as it is sent.
 func (ps *Parties) badgeOf(now time.Time, m *Message, leavesSite bool) mesh.Badge {
 	p := ps.find(now, m.Party)
-	if h := &ps.holders[m.Class]; h.party == p.badge.Party {
-		h.used = now
-	}
 	if leavesSite {
 		p.sent += m.size
 	}

@@ -12,8 +12,12 @@ import (
 func TestPartiesThatSendAtOnceHoldClassesOfTheirOwn(t *testing.T) {
 	ps, now := Parties{known: map[mesh.Party]*party{}}, time.Unix(1e9, 0)
 	ps.SetRules(mesh.Rules{{Pattern: mesh.Party{Name: "named*"}, Weight: 200}})
+	var chunks []*Message
 	class := func(base wire.Class, p mesh.Party) wire.Class {
-		return ps.classOf(now, &Message{Class: base, Party: p})
+		m := &Message{Class: base, Party: p}
+		now, chunks = now.Add(time.Minute), append(chunks, m) // however long they wait
+		ps.admit(now, m)
+		return m.Class
 	}
 	for i := range 20 {
 		name := fmt.Sprint("named", i%10)
@@ -25,7 +29,9 @@ func TestPartiesThatSendAtOnceHoldClassesOfTheirOwn(t *testing.T) {
 			t.Errorf("%s has classes %d and %d", name, job, stream)
 		}
 	}
-	now = now.Add(holdTime)
+	for _, m := range chunks {
+		ps.release(m)
+	}
 	if job, stream := class(wire.Collective, mesh.PartyOfJob("next")), class(wire.Bulk, mesh.Party{Name: "plain"}); job != wire.Collective || stream != wire.Bulk {
 		t.Errorf("later ones have classes %d and %d", job, stream)
 	}

@@ -94,6 +94,7 @@ type Message struct {
 	Edges ways.Edges
 
 	done      bool
+	admitted  bool // it counts for its class
 	sent      bool
 	resend    mesh.Resend // why it is to be sent again
 	held      Hold
@@ -274,7 +275,7 @@ func (t *Transport) Send(now time.Time, m *Message) {
 		m.Mode, m.Edges = Direct, nil
 	}
 	if m.Class != wire.Control {
-		m.Class = t.Parties.classOf(now, m)
+		t.Parties.admit(now, m)
 	}
 	t.enqueue(now, m)
 }
@@ -307,6 +308,7 @@ func (t *Transport) Cancel(m *Message) {
 		m.peer.notices--
 	}
 	m.leaveQueue()
+	t.Parties.release(m)
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
 	for _, n := range m.numbers {
 		if f := t.flights[n]; f != nil {

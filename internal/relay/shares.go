@@ -66,7 +66,8 @@ func (s *shares) admit(now time.Time, badge mesh.Badge, capacity float64) *party
 		s.parties = append(s.parties, p)
 	}
 	p := s.parties[i]
-	if p.used = now; p.weight == 0 || p.badge.Weight != badge.Weight {
+	p.used = now
+	if p.weight == 0 || p.badge.Weight != badge.Weight {
 		p.badge.Weight = badge.Weight
 		s.weigh()
 	}

@@ -67,7 +67,8 @@ func (t Table) SeveralRuns() bool {
 	for i := range t {
 		for _, job := range t[i].Work.Statuses {
 			p := PartyOfJob(job.Name)
-			if first = cmp.Or(first, p); p != first {
+			first = cmp.Or(first, p)
+			if p != first {
 				return true
 			}
 		}
@@ -102,7 +103,8 @@ func fits(pattern, name string) bool {
 		return name == pattern
 	}
 	for _, piece := range pieces[1 : len(pieces)-1] {
-		if _, rest, ok = strings.Cut(rest, piece); !ok {
+		_, rest, ok = strings.Cut(rest, piece)
+		if !ok {
 			return false
 		}
 	}

@@ -44,7 +44,7 @@ Its relays used 39.4, 42.0 and 43.3 s of CPU before, and 42.2, 41.2 and 38.6 aft
 | | a leader assigns for twice its share; or 1.25 times | 3; 29%, or 2; 33% |
 | the same in 12 s; 60 | 1.5 times | **3; 31%**. The median is 2% |
 
-Over 48 s two of those three came within 9%. **One stays 29 to 44% off** (seed 45): its lightest job has 14 to 16% of the results for a weight of 11%. There a link of 1 MB/s has three lanes, and the heaviest job
+The 60 were not drawn again after the two mends below, or the one that follows here. Over 48 s two of those three came within 9%. **One stays 29 to 44% off** (seed 45): its lightest job has 14 to 16% of the results for a weight of 11%. There a link of 1 MB/s has three lanes, and the heaviest job
 often has no chunk waiting at one. A credit of two chunks for each contested lane did not mend that, and was kept only because it follows from the same reasoning: of seven hard networks it moved five nearer and two further.
 
 ### What we got wrong

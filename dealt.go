@@ -10,10 +10,13 @@ import (
 	"github.com/braid-net/braid/internal/host/deal"
 )
 
+// MaxDealt is the most that [JobConfig.Dealt] may be.
+const MaxDealt = deal.MaxGroups
+
 func (cfg *JobConfig) checkDealt() error {
 	switch {
-	case cfg.Dealt < 0 || cfg.Dealt > deal.MaxGroups:
-		return fmt.Errorf("the job cannot have %d dealt groups; give from 0 to %d", cfg.Dealt, deal.MaxGroups)
+	case cfg.Dealt < 0 || cfg.Dealt > MaxDealt:
+		return fmt.Errorf("the job cannot have %d dealt groups; give from 0 to %d", cfg.Dealt, MaxDealt)
 	case cfg.FirstDealt < 0 || cfg.FirstDealt > math.MaxInt32-cfg.Dealt:
 		return fmt.Errorf("FirstDealt is %d, which is out of range", cfg.FirstDealt)
 	case cfg.Dealt == 0 && cfg.FirstDealt > 0:
@@ -60,6 +63,10 @@ func (j *Job) LastDealt(ctx context.Context) ([]int, error) {
 	}
 	return numbersOf(own), nil
 }
+
+// Pin brings this site's dealt groups back to their listed hosts with the next step that it votes in, if that commits, and keeps them there
+// until a host restarts. It is for getting ready for that restart. Call it at every host.
+func (j *Job) Pin() { j.endpoint.driver.Do(func(time.Time) { j.core.Pin() }) }
 
 func numbersOf(groups []uint32) []int {
 	numbers := make([]int, len(groups))

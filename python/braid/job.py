@@ -47,6 +47,9 @@ def join(
     ranks: Mapping[str, Sequence[int]] | None = None,
     own_ranks: Sequence[int] | None = None,
     teams: int = 1,
+    # Large sums leave a slow host for its siblings (journal/dealt-groups.md). Off because the caller must
+    # bring each shard to the rank that carries it: braid.torch does so, and turns it on.
+    dealt: bool = False,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     # The same bits on every run. Off because it is slower, 3.49 s against 2.69: turn it on to trace a divergence (journal/schedule.md).
@@ -93,6 +96,7 @@ def join(
             lists. Lists of different lengths need braid.torch.Sync, which shares out the work.
         own_ranks: For an elastic job whose sites differ, as braid.torch.Elastic joins it: the host of each of this site's ranks.
             Those whose numbers differ by a multiple of ``teams`` hold the same part of the model. See docs/agent-protocol.md.
+        dealt: With ``ranks``, and without ``rejoin``: give the job groups that move among a site's hosts. See Step.dealt_hosts().
         weights: How many times each site counts in an average, from 1 to 65,535. Default: in
             proportion to its ``ranks``, or else once.
         schedule: How sums travel between sites.
@@ -143,6 +147,7 @@ def join(
         "members": ranks,
         "own_ranks": own_ranks and list(own_ranks),
         "teams": teams,
+        "dealt": dealt,
         "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
         "weights": weights and dict(weights),
         "schedule": schedule,
@@ -222,6 +227,7 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self._groups: list[int] = reply.get("groups", [])  # of the shards that this rank carries
         self._carriers: list[int] = reply.get("carriers", [])  # with own_ranks, the site's rank that carries each shard
+        self._first_dealt: int = reply.get("first_dealt", 0)  # the number of that group, if the job has any
         self.state_wanted = self.returning = False
         self._connection = connection
         connection.timeout = lambda: self.timeout

@@ -217,6 +217,19 @@ class Step:
         self._handles.append(Handle(self, dst, dst.bytes, sent))
         return self._handles[-1]
 
+    def dealt_hosts(self) -> list[int]:
+        """This site's host of each dealt group in this step, or [] if they are as listed. Raises as Handle.wait() does. See docs/dealt.md."""
+        request = self._ask_for_deal()
+        Handle(self, EMPTY, EMPTY.bytes, [(request, 0, 0)]).wait()
+        assert request.reply is not None
+        return request.reply.get("hosts", [])
+
+    @_atomic
+    def _ask_for_deal(self) -> Request:
+        if self.sealed:
+            raise self._error or BraidError("the step takes no more operations: begin another")
+        return self._connection.send("deal")
+
     @_atomic
     def watch(self) -> None:
         """Have results come as soon as they can. Waiting for one before the step is sealed does so.

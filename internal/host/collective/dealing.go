@@ -28,6 +28,7 @@ type dealing struct {
 	dealer *deal.Dealer // at a site's first host
 
 	view    uint64
+	pinned  bool // for the rest of that: see Pin
 	present *layout
 	awaited *round            // of the last commit, while some of its deals are missing
 	rounds  map[uint64]*round // by step: that one, and those of steps that are open or to come
@@ -122,7 +123,7 @@ func (d *dealing) follow(now time.Time) (ready bool) {
 		return false
 	}
 	if view, ok := j.ledger.View(); ok && view != d.view {
-		d.view, d.awaited = view, nil
+		d.view, d.awaited, d.pinned = view, nil, false
 		d.forget(func(uint64) bool { return true })
 		clear(d.rounds)
 		d.adopt(now, d.listed())
@@ -211,7 +212,9 @@ func (d *dealing) propose(now time.Time, r *round) {
 		return
 	}
 	site, next := d.sites[j.rank], d.present.deals[j.rank]
-	if draw := j.engine.DrawPlace; draw != nil {
+	if d.pinned {
+		next = deal.Deal{}
+	} else if draw := j.engine.DrawPlace; draw != nil {
 		next = site.Drawn(next, draw)
 	} else if len(r.reports) == len(site.Hosts) {
 		reports := make([]deal.Report, len(site.Hosts))
@@ -314,6 +317,13 @@ func (d *dealing) judges(name reduce.Name) bool {
 }
 
 func (j *Job) awaitsDeals() bool { return j.dealing != nil && j.dealing.awaited != nil }
+
+// Pin has a dealer deal its site's groups as they are listed, for the rest of the view.
+func (j *Job) Pin() {
+	if j.dealing != nil {
+		j.dealing.pinned = true
+	}
+}
 
 // IsDealt reports whether a group may move.
 func (j *Job) IsDealt(group uint32) bool { return j.reduction.IsDealt(group) }

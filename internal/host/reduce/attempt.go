@@ -39,6 +39,7 @@ type Attempt struct {
 	begun      time.Time
 	now        time.Time // of the last input
 	groups     map[uint32]*strand
+	dealt      int // of those
 	ops        []*Op
 	pending    int // operations without their whole result
 	unopened   int // groups whose next opening has yet to come
@@ -111,6 +112,9 @@ func (a *Attempt) Add(r Request) *Op {
 		dst: r.Dst, src: r.Src.src, input: r.Src, shift: r.Shift, done: r.Done}
 	a.groups[r.Group], g.ops, a.ops = g, append(g.ops, o), append(a.ops, o)
 	a.pending++
+	if o.name.Index == 0 && a.job.IsDealt(r.Group) {
+		a.dealt++
+	}
 	o.takeInput()
 	return o
 }

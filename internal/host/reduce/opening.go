@@ -143,7 +143,7 @@ func (a *Attempt) likelyGroups(group uint32) int {
 	if j.IsDealt(group) {
 		return j.cfg.Dealt
 	}
-	j.mostGroups = max(j.mostGroups, len(a.groups))
+	j.mostGroups = max(j.mostGroups, len(a.groups)-a.dealt)
 	return cmp.Or(j.cfg.Groups, hosts*j.mostGroups)
 }
 

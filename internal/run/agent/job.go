@@ -149,6 +149,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond,
 		KeepPlace: j.spec.KeepPlace, Grace: time.Duration(j.spec.GraceMS) * time.Millisecond}
 	cfg.Founding = j.spec.founding
+	cfg.FirstDealt, cfg.Dealt = spec.dealtGroups()
 	var err error
 	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))
 	if err != nil {

@@ -80,6 +80,7 @@ type jobSpec struct {
 	Members       map[string][]int       `json:"members"`
 	OwnRanks      []int                  `json:"own_ranks"` // the host of each of this site's ranks: see deal.go
 	Teams         int                    `json:"teams"`
+	Dealt         bool                   `json:"dealt"` // see dealt.go
 	Weights       map[string]int         `json:"weights"`
 	Schedule      string                 `json:"schedule"`
 	Reproducible  bool                   `json:"reproducible"`
@@ -123,6 +124,9 @@ type reply struct {
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
 	Gone    string         `json:"gone,omitempty"` // see whoHasGone
 	Over    bool           `json:"over,omitempty"` // see job.isOver
+
+	FirstDealt int   `json:"first_dealt,omitempty"` // see dealt.go
+	Hosts      []int `json:"hosts,omitempty"`
 
 	// Of the one packet that answers no request.
 	Restarting bool    `json:"restarting,omitempty"`

@@ -159,6 +159,9 @@ func (r *rank) handle(req arrival) {
 	case req.Type == "commit":
 		r.commit(req.request)
 		return
+	case req.Type == "deal":
+		r.tellDeal(req.request)
+		return
 	case req.Type == "watch":
 		r.job.stepOf(r.localRank).watch()
 	case req.Type == "expect":
@@ -296,7 +299,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if j.elastic() && spec.Ticket != nil && spec.Ticket.Sites != nil {
 		r.sites = spec.Ticket.Sites
 	}
-	return reply{Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
+	firstDealt, _ := spec.dealtGroups()
+	return reply{FirstDealt: firstDealt, Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
 		Members: j.lib.Members(), Behind: j.lib.Behind(), Groups: j.groups[index], Carriers: j.carriers}, nil
 }
 

@@ -66,6 +66,9 @@ func (j *job) obey(asker *line, o order) *frozen {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	s := j.current
+	if s.lib != nil {
+		j.lib.Pin() // the rest of a step must find its groups where the first part did
+	}
 	switch {
 	case s.splitting || (s.frozen && s.freezer != asker):
 		return nil
@@ -76,7 +79,7 @@ func (j *job) obey(asker *line, o order) *frozen {
 	case isClosed(s.gathered):
 		s.thawLocked()
 		return &frozen{Step: s.index, Sealed: true}
-	case s.lib == nil || s.failed || (o.Split != nil && (!s.frozen || *o.Split != s.index)):
+	case s.lib == nil || s.failed || s.moved || (o.Split != nil && (!s.frozen || *o.Split != s.index)):
 		s.thawLocked()
 		return nil
 	case o.Split != nil:

@@ -37,6 +37,7 @@ type step struct {
 	operations []*operation
 	labels     map[int]string // of the ranks that have voted
 	seen       bool           // a rank has been told how an operation ended; kept only if ranks outlast the agent
+	moved      bool           // and that its groups have moved: see dealt.go
 	failed     bool           // for good, so its results need not be held; kept likewise
 	abstained  bool           // some rank has not finished the step, and knows that it will abort
 	reason     reason         // why this host wants an abort

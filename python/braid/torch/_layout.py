@@ -26,6 +26,7 @@ import numpy as np
 
 from .._connection import Connection, once_started
 from .._mail import Delivery, Mailbox
+from .._settings import switch
 from .._threads import in_background
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
@@ -298,7 +299,8 @@ class Layout:
     def join(self, purpose: str, timeout: float) -> Job:
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
         name, local_rank = self.name + purpose, self._local_rank(self.rank)
-        once = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+        dealt = switch("BRAID_DEALT", True) and len(ranks) > 1 and any(len(set(hosts)) > 1 for hosts in ranks.values())
+        once = functools.partial(join, name, local_rank=local_rank, ranks=ranks, dealt=dealt, timeout=timeout, keep_results=False, rejoin=False)
         call = functools.partial(self.mailbox.across_restarts, once)
         watch, self._watch = self._watch, None
         with _reminder(f"waiting for ranks at {', '.join(ranks)} to make the same process group: every rank must make the same groups and meshes"):

@@ -26,6 +26,8 @@ _ON_BOOLEANS: dict[str, Reduction] = {"sum": "max", "product": "min"}
 _PART_BYTES = 32 << 20
 # Nothing hides the first part's work inside a site, or the last's, so parts are smaller where that leaves shards of this size.
 _SHARD_BYTES, _LEAST_PART_BYTES = 1 << 20, 8 << 20
+# A smaller sum would only pay for asking where its groups are. That goes by size alone: a rank that has run out of inputs answers DDP's buckets with plain calls.
+_LEAST_DEALT_BYTES = 256 << 10
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,7 @@ class Collective:
         addends: If it has any, then ``of_sum`` makes the same values as ``finish``, from the whole of their sum.
         keeps: Its outputs hold their result already, and may be read-only.
         timeout: Its call's own, in seconds, in place of the job's.
+        is_dealt: Any rank of a site can carry any of its shards, and it is large enough for that to matter. Every rank of every site must say the same.
         subject: What its tensors are, if Braid knows. The step commits only if all ranks give the same, in the same order.
     """
 
@@ -74,6 +77,7 @@ class Collective:
     keeps: bool = False
     timeout: float | None = None
     spoils: bool = False
+    is_dealt: bool = False
     subject: str = ""
     addends: Addends | None = None
     of_sum: Callable[[Tensor], Sequence[Tensor]] = lambda whole: [whole]
@@ -89,6 +93,7 @@ class Collective:
             outputs=outputs,
             finish=lambda site, arrived: compute(*self.finish(site, arrived)),
             of_sum=lambda whole: compute(*self.of_sum(whole)),
+            is_dealt=False,
         )
 
     def in_teams(self, teams: int, signature: str) -> Collective:
@@ -99,6 +104,7 @@ class Collective:
             prepare=lambda site: self.prepare(site.in_teams(teams)),
             finish=lambda site, arrived: self.finish(site.in_teams(teams), arrived),
             addends=self.addends and replace(self.addends, teams=teams),
+            is_dealt=False,
         )
 
 
@@ -153,14 +159,16 @@ def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | Non
         return [Transfer("all_reduce", shard, shard.numel(), fields) for shard in site.reduce_scatter(flat, op)]
 
     def finish(site: Channel, shards: Sequence[Tensor]) -> Sequence[Tensor]:
-        return of_sum(site.all_gather([reduced(site, shard, dtype, op) for shard in shards], site.cut(size)))
+        mine = [reduced(site, shard, dtype, op) for shard in shards] or [torch.empty(0, dtype=carried, device="cpu")]
+        return of_sum(site.all_gather(mine, site.cut(size)))
 
     def of_sum(whole: Tensor) -> Sequence[Tensor]:
         return _viewed(whole, dtype).split(lengths(inputs))
 
     addends = Addends(inputs, size, dtype, op, fields) if dtype.is_floating_point and op in ("sum", "avg") and size else None
     signature = f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}"
-    return Collective(signature, inputs, inputs, prepare, finish, reduces=True, addends=addends, of_sum=of_sum)
+    is_dealt = addends is not None and size * dtype.itemsize >= _LEAST_DEALT_BYTES
+    return Collective(signature, inputs, inputs, prepare, finish, reduces=True, addends=addends, of_sum=of_sum, is_dealt=is_dealt)
 
 
 def _multiplies_in_sites(site: Channel, dtype: torch.dtype, op: Reduction) -> bool:

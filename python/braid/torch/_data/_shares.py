@@ -20,25 +20,41 @@ class Shares:
     """One sum's tensors. The caller runs scatter() and gather(), and Braid's threads the methods that follow each.
 
     The backend needs parts of one size. So the sum is padded to a table, with a row for each rank, and in that its shards.
+    Once shards have moved from a slow host, the rows are as long as that of the rank with the most.
     """
 
     def __init__(self, teams: Teams, site: Channel, addends: Addends) -> None:
-        self._teams, self._addends, self._site = teams, addends, site.in_teams(addends.teams)
-        self._lengths = self._site.cut(addends.size)
-        self._shape = self._site.size, -(-self._site.shards // self._site.size), self._lengths[0]
+        self._teams, self._addends = teams, addends
+        self.carry_as(site)
         self._rows = self._share = torch.empty(0, device="cpu")
         self._work: Any = None
+
+    def carry_as(self, site: Channel) -> None:
+        """Say who carries each shard. It is for before scatter()."""
+        self._site = site = site.in_teams(self._addends.teams)
+        self._lengths = site.cut(self._addends.size)
+        by_rank = [site.shards_of(rank) for rank in range(site.size)] if site.carriers else []
+        each = max(map(len, by_rank), default=-(-site.shards // site.size))
+        self._shape = site.size, each, self._lengths[0]
+        places = sorted((shard, rank * each + i) for rank, shards in enumerate(by_rank) for i, shard in enumerate(shards))
+        self._places = [place for _, place in places]  # of each shard in the table, unless they are dealt in turn
 
     def scatter(self) -> None:
         """The backend would add 16 bits in 16 bits, so those are widened."""
         ranks, each, longest = self._shape
         flat = flatten(self._addends.tensors).to(self._addends.dtype)
         wide = torch.promote_types(flat.dtype, torch.float32)
-        if flat.numel() != ranks * each * longest or flat.dtype != wide:
-            padded = flat.new_zeros(ranks * each * longest, dtype=wide)
+        size = (len(self._places) or ranks * each) * longest
+        if flat.numel() != size or flat.dtype != wide:
+            padded = flat.new_zeros(size, dtype=wide)
             padded[: len(flat)].copy_(flat)
             flat = padded
-        self._rows, self._share = flat.view(each, ranks, longest).transpose(0, 1).reshape(-1), flat.new_empty(each * longest)
+        if self._places:
+            table = flat.new_zeros(ranks * each, longest)
+            table[self._places] = flat.view(-1, longest)
+        else:
+            table = flat.view(each, ranks, longest).transpose(0, 1)
+        self._rows, self._share = table.reshape(-1), flat.new_empty(each * longest)
         self._work = self._teams.of(self._addends.teams, flat.device).reduce_scatter(self._share, self._rows)
 
     def transfers(self) -> list[Transfer] | None:
@@ -63,7 +79,9 @@ class Shares:
     def values(self, collective: Collective) -> Sequence[Tensor]:
         """For its outputs."""
         self._finish_launch()
-        return collective.of_sum(self._rows.view(self._shape).transpose(0, 1).reshape(-1)[: self._addends.size])
+        table = self._rows.view(self._shape)
+        shards = table.flatten(0, 1)[self._places] if self._places else table.transpose(0, 1)
+        return collective.of_sum(shards.reshape(-1)[: self._addends.size])
 
     def free(self) -> None:
         """No stream may be using its tensors, or the sum's."""

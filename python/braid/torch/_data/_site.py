@@ -7,6 +7,7 @@ A tensor is cut into one shard for each group.
 
 from __future__ import annotations
 
+import copy
 import functools
 import zlib
 from collections import Counter
@@ -23,6 +24,7 @@ from ...errors import AgentError, BraidError
 from ...job import Job
 from .. import _compat
 from . import _tree
+from ._deal import carriers_of
 from ._fold import fold
 from ._grid import Grid
 from ._native import Teams
@@ -88,9 +90,12 @@ class _Lent:
         return getattr(self.group, name)
 
 
-@functools.cache
-def _dealt(carriers: tuple[int, ...]) -> list[list[int]]:
-    return [[shard for shard, carrier in enumerate(carriers) if carrier == rank] for rank in range(max(carriers) + 1)]
+@functools.lru_cache(64)
+def _dealt(carriers: tuple[int, ...], ranks: int) -> list[list[int]]:
+    shards: list[list[int]] = [[] for _ in range(ranks)]
+    for shard, carrier in enumerate(carriers):
+        shards[carrier].append(shard)
+    return shards
 
 
 @dataclass(frozen=True)
@@ -103,7 +108,7 @@ class Channel:
         shards: How many shards a tensor is cut into.
         teams: Ranks whose numbers differ by a multiple of this are a team. ``rank``, ``size`` and all
             the exchanges but exchange() are those of the team. FSDP has one for each part of the model.
-        carriers: The rank that carries each shard, unless they are dealt in turn.
+        carriers: The rank that carries each shard, unless they are dealt in turn. One may have none.
     """
 
     group: Any
@@ -123,7 +128,7 @@ class Channel:
     @property
     def mine(self) -> Sequence[int]:
         """The shards that this rank carries between sites."""
-        return self._shards_of(self.rank)
+        return self.shards_of(self.rank)
 
     def in_teams(self, teams: int) -> Channel:
         if not self.group:
@@ -162,7 +167,7 @@ class Channel:
         return share.split([lengths[i] for i in self.mine])
 
     def all_gather(self, mine: Sequence[Tensor], lengths: list[int]) -> Tensor:
-        """Lay all the shards end to end, given this rank's. The result is good until the next call."""
+        """Lay all the shards end to end, given this rank's, or an empty tensor if it has none. The result is good until the next call."""
         flat = mine[0] if len(mine) == 1 else torch.cat(list(mine))
         if self.size == 1:
             return flat
@@ -224,16 +229,16 @@ class Channel:
     def _has_one_each(self) -> bool:
         return self.shards == self.size and not self.carriers
 
-    def _shards_of(self, rank: int) -> Sequence[int]:
-        return _dealt(self.carriers)[rank] if self.carriers else range(rank, self.shards, self.size)
+    def shards_of(self, rank: int) -> Sequence[int]:
+        return _dealt(self.carriers, self.size)[rank] if self.carriers else range(rank, self.shards, self.size)
 
     def _by_rank(self) -> list[int]:
-        return [i for rank in range(self.size) for i in self._shards_of(rank)]
+        return [i for rank in range(self.size) for i in self.shards_of(rank)]
 
     def _shares(self, lengths: list[int]) -> list[int]:
         if self._has_one_each:
             return lengths
-        return [sum(lengths[i] for i in self._shards_of(rank)) for rank in range(self.size)]
+        return [sum(lengths[i] for i in self.shards_of(rank)) for rank in range(self.size)]
 
     def _swap(self, flat: Tensor, sent: list[int], received: list[int]) -> Tensor:
         """Send so many elements to each of the team, and receive so many from each."""
@@ -277,6 +282,7 @@ class Site:
     Attributes:
         groups: The job's groups that this rank is in, one for each of its shards. None is the rank's own.
         native: The site's own backend, if there is a ``store`` in which its ranks can meet.
+        has_dealt: Whether the job has groups that move from a slow host.
     """
 
     def __init__(self, job: Job, new_group: Callable[[str, timedelta], Any], store: Any = None) -> None:
@@ -294,6 +300,14 @@ class Site:
             self.groups = list(range(rank, shards, size))
         self.sending, self.receiving = Channel(sending, shards, 1, carriers), Channel(receiving, shards, 1, carriers)
         self.native = None if store is None else Teams(store, rank, size, outlasting, _uses_nccl())
+        self._first_dealt, self._hosts, self.has_dealt = job._first_dealt, (job.ranks or {}).get(job.site, []), job._first_dealt > 0
+
+    def dealt(self, hosts: Sequence[int]) -> Site:
+        """The same site, for the sums of one step that travel in its dealt groups. ``hosts`` is what Step.dealt_hosts() gave."""
+        site, carriers = copy.copy(self), carriers_of(hosts, self._hosts)
+        site.sending, site.receiving = replace(self.sending, carriers=carriers), replace(self.receiving, carriers=carriers)
+        site.groups = [self._first_dealt + shard for shard in site.sending.mine]
+        return site
 
     def close(self) -> None:
         """Free the groups. No thread may be using them."""

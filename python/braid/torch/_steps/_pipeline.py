@@ -79,6 +79,7 @@ class Attempt:
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
     launches: list[Launch] = field(default_factory=list)  # of its calls
     subjects: str = ""  # a digest of theirs, as far as they have been sent
+    dealt: Site | None = None  # once a call has needed its dealt groups
     sums: Sums = field(default_factory=Sums)  # the caller's alone
 
     def note_call(self, iteration: str) -> None:
@@ -370,7 +371,9 @@ class Pipeline:
             attempt.subjects = _digest(attempt.subjects + collective.subject)
         self._wait_for_inputs(operation)
         self._allow(attempt, collective.timeout)
-        intent = zlib.crc32(collective.signature.encode()) * PROPOSALS + (launch.proposal if launch else 0)
+        self._learn_deal(attempt, collective)
+        site = self._site_for(operation)
+        intent = zlib.crc32(collective.signature.encode(), hash(site.sending.carriers) & 0xFFFFFFFF) * PROPOSALS + (launch.proposal if launch else 0)
         intents = self._agree(attempt, intent, collective.timeout)
         if not intents:
             return
@@ -380,10 +383,12 @@ class Pipeline:
         launched, outputs = [], None
         try:
             with self._sender_streams.after(operation.ready):
-                prepared = (self._have_scattered(launch) if launch else None) or collective.prepare(self._site.sending)
-                transfers = zip(self._site.groups, prepared, strict=True)
+                prepared = self._have_scattered(launch, site) if launch else None
+                transfers = zip(site.groups, collective.prepare(site.sending) if prepared is None else prepared, strict=True)
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
+                    if site is not self._site and site.sending.rank == 0:
+                        self._keep_place(attempt.step, collective)
                     is_late = launch is not None and launch.after_commit
                     outputs = [output.data if is_late else self._claim(collective, output.data) for output in collective.outputs]
         except AgentError as error:
@@ -397,7 +402,24 @@ class Pipeline:
                 attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
                 self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
 
-    def _have_scattered(self, launch: Launch) -> list[Transfer] | None:
+    def _learn_deal(self, attempt: Attempt, collective: Collective) -> None:
+        if collective.is_dealt and self._site.has_dealt and not attempt.dealt and attempt.sending and not (attempt.failing or self._broken):
+            with _unless_failed(attempt.step):
+                attempt.dealt = self._site.dealt(attempt.step.dealt_hosts())
+            if not attempt.dealt:
+                attempt.failing = True
+
+    def _keep_place(self, step: Step, collective: Collective) -> None:
+        """An empty sum stands for a dealt one among the other calls. Otherwise a site that made one of those in its place would be waited for."""
+        nothing = torch.empty(0, dtype=collective.addends.dtype, device="cpu")
+        self._launch(step, self._site.groups[0], Transfer("all_reduce", nothing, 0, collective.addends.fields))
+
+    def _site_for(self, operation: Operation) -> Site:
+        return (operation.collective.is_dealt and operation.attempt.dealt) or self._site
+
+    def _have_scattered(self, launch: Launch, site: Site) -> list[Transfer] | None:
+        if site is not self._site:
+            launch.shares.carry_as(site.sending)
         launch.enter(Stage.AGREED)
         if not self._wait_for_caller(launch, lambda: launch.stage is Stage.SCATTERED):
             raise AgentError("the job is closed")
@@ -469,7 +491,7 @@ class Pipeline:
             arrived = self._arrivals(operation.attempt, launched, outputs is not None)
             if arrived is None:
                 return
-            _write(outputs, operation.collective.finish(self._site.receiving, arrived))
+            _write(outputs, operation.collective.finish(self._site_for(operation).receiving, arrived))
         operation.delivered = True
 
     def _arrivals(self, attempt: Attempt, launched: list[Launched], was_sent: bool) -> list[torch.Tensor] | None:

@@ -18,7 +18,7 @@ from braid.torch._data._deal import carriers_of
 from braid.torch._data._site import Site
 
 LAYOUT = {"east": [0, 0, 1, 1], "west": [0, 1]}  # so west's ranks have two shards each
-WIDTH = 512
+WIDTH = 1024
 
 
 def test_a_shard_that_moves_goes_to_the_rank_with_the_fewest():
@@ -66,7 +66,7 @@ def test_a_slow_hosts_ranks_give_up_their_shards_and_an_agent_may_be_restarted_m
         finally:
             (tmp_path / "enough").touch()
 
-    lab.fault("slow", "host/east/1", "--mbps", 4)
+    lab.fault("slow", "host/east/1", "--mbps", 8)
     with ThreadPoolExecutor() as pool:
         directing = pool.submit(direct)
         try:

@@ -2,6 +2,7 @@
 
 import gc
 import os
+from dataclasses import replace
 from datetime import timedelta
 
 import pytest
@@ -33,6 +34,19 @@ def test_results_are_those_of_one_process(size, shards):
             assert torch.equal(channel.broadcast(values + channel.rank, size - 2), values + size - 2)
 
     each(run, channels(size, shards))
+
+
+@pytest.mark.parametrize("size", [3, 12])
+def test_some_ranks_may_carry_no_shard(size):
+    def run(channel):
+        channel = replace(channel, carriers=tuple(shard if shard % 3 == 1 else 0 for shard in range(size)))
+        for elements in (1, 8192, 8193):
+            values = torch.arange(elements, dtype=torch.float32)
+            mine = channel.reduce_scatter(values + channel.rank, "sum")
+            assert len(mine) == channel.carriers.count(channel.rank)
+            assert torch.equal(channel.all_gather(mine or [values[:0]], channel.cut(elements)), size * values + size * (size - 1) // 2)
+
+    each(run, channels(size))
 
 
 @pytest.mark.parametrize("size, teams", [(11, 1), (12, 4), (20, 2), (27, 1)])

@@ -31,6 +31,7 @@ type dealing struct {
 	pinned  bool // for the rest of that: see Pin
 	present *layout
 	awaited *round            // of the last commit, while some of its deals are missing
+	wanted  bool              // and the caller has asked for the next step
 	rounds  map[uint64]*round // by step: that one, and those of steps that are open or to come
 	sent    []dealMessage     // that their receivers may lack
 	watched map[mesh.Host]bool
@@ -142,12 +143,13 @@ func (d *dealing) follow(now time.Time) (ready bool) {
 // ended is for a step that has been decided.
 func (d *dealing) ended(now time.Time, s *Step) {
 	if !s.outcome.Committed {
+		d.wanted = false
 		d.forget(func(step uint64) bool { return step == s.number })
 		delete(d.rounds, s.number)
 		return
 	}
 	d.forget(func(step uint64) bool { return step < s.number }) // every host has had those
-	d.awaited = d.round(s.number)
+	d.awaited, d.wanted = d.round(s.number), false
 	d.propose(now, d.awaited) // if a report is still on its way
 }
 

@@ -327,6 +327,11 @@ func (j *Job) Begin(now time.Time) *Step {
 	j.next = j.ledger.Skip(j.next)
 	j.stall.blocked = !j.joined || j.step != nil || j.next > j.ledger.Next() || (j.next == j.ledger.Next() && (!ok || j.awaitsDeals()))
 	if j.stall.blocked {
+		if j.awaitsDeals() && !j.dealing.wanted { // their dealer may have died, and only a step that is open runs out of patience
+			j.dealing.wanted = true
+			j.ledger.Open(now, j.next)
+			j.engine.transport.TickBy(j.ledger.Deadline())
+		}
 		return nil
 	}
 	s := newStep(j, view, j.next, now)

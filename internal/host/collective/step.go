@@ -326,10 +326,14 @@ func (s *Step) AbortOnDeath() { s.mourns = s.job.elastic == nil }
 
 // mourn looks only at neighbours. Of any other host, this one may know only a process from before the view.
 func (j *Job) mourn(now time.Time) {
-	if s := j.step; s != nil && s.mourns {
+	s, number := j.step, j.next-1
+	if s == nil && j.awaitsDeals() && j.dealing.wanted {
+		s, number = j.last, j.next
+	}
+	if s != nil && s.mourns {
 		for _, h := range j.neighbours() {
 			if j.engine.knows(h) && j.engine.transport.Ended(now, h) {
-				s.fault(now, commit.Fault{Site: h.Site, Cause: commit.Restarted, Detail: fmt.Sprintf("the process of host %d has ended", h.ID)})
+				j.ledger.Abort(now, number, commit.Fault{Site: h.Site, Cause: commit.Restarted, Detail: fmt.Sprintf("the process of host %d has ended", h.ID)})
 			}
 		}
 	}

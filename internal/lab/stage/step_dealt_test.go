@@ -122,3 +122,22 @@ func TestDealtGroupsMustBeAskedForSoundlyAndAlike(t *testing.T) {
 		})
 	})
 }
+
+func TestAHostThatWaitsForADeadDealersDealHearsOfAnAbort(t *testing.T) {
+	Perform(t, 3, 2, func(s *Stage) {
+		actors, jobs := s.joinDealt()
+		s.StepTogether(jobs, func(host int, _ *braid.Step) {
+			if host == 3 { // the first site has heard the second begin, and will hear of the commit from the third
+				time.Sleep(time.Second)
+				s.Drop(func(from, to mesh.Host) bool { return from == hostOf(1, 0) && to == hostOf(0, 0) })
+			}
+		})
+		actors[2].Kill()
+		if _, err := jobs[1].Begin(s.Within(time.Second)); err == nil || jobs[1].Commits() != 1 {
+			s.Fatalf("without the deal, and after %d commits, Begin returned %v", jobs[1].Commits(), err)
+		}
+		step, err := jobs[1].Begin(s.Within(time.Minute))
+		s.Succeeds(err)
+		s.FailsWith(step.Commit(s.Within(time.Second)), "silent")
+	})
+}

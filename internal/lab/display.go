@@ -106,6 +106,9 @@ func (d *display) step(r *Report, s Step) {
 	if s.StreamsS > 0 {
 		text += fmt.Sprintf("  streams %5.2f s", s.StreamsS)
 	}
+	if s.Moved > 0 {
+		text += fmt.Sprintf("  %d moved", s.Moved)
+	}
 	verdict := "verified"
 	if !s.Verified {
 		verdict = "NOT VERIFIED"

@@ -110,6 +110,14 @@ func (r *record) judge() Step {
 		step.SyncS = r.lastAt(jobEnd, r.scenario.Sites...).Sub(r.start).Seconds()
 		step.SummedS = latest(r.start, r.lastAt(summed, r.scenario.Sites...)).Sub(r.start).Seconds()
 	}
+	for host, checked := range r.checked {
+		i, _ := r.scenario.SiteIndex(host.Site)
+		for shard := range checked.Digests {
+			if r.scenario.Job.Dealt && shard%r.scenario.Sites[i].Hosts != host.ID {
+				step.Moved++
+			}
+		}
+	}
 	// Streams are timed from the first sender's entry, so that a site which is
 	// early gains nothing.
 	for _, first := range r.scenario.Streams {

@@ -88,6 +88,7 @@ type Step struct {
 	Verified bool                        `json:"verified"`
 	Problems []string                    `json:"problems,omitempty"`
 	Aborts   []string                    `json:"aborts,omitempty"` // why each failed attempt failed
+	Moved    int                         `json:"moved,omitempty"`  // dealt shards that were away from their listed hosts, at all sites
 
 	StreamRetries    int    `json:"stream_retries,omitempty"`
 	WANBytes         uint64 `json:"wan_bytes"`

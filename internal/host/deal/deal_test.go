@@ -130,6 +130,19 @@ func TestGroupsDoNotChaseASlowTenthThatKeepsChanging(t *testing.T) {
 	}
 }
 
+func TestAFullHostThatMissesItsLimitIsNotTakenForAFastOne(t *testing.T) {
+	b, r := newBench(4, 400), rand.New(rand.NewPCG(3, 4))
+	for range 100 {
+		reports := make([]Report, 4)
+		for place := range reports {
+			reports[place] = Report{Dealt: slices.Repeat([]float64{1e6}, 100), Rate: 60e6 + 10e6*r.Float64(), Limited: r.IntN(4) > 0}
+		}
+		if next := b.dealer.Next(Deal{}, reports, 400e6); len(next.Moves) > 0 {
+			t.Fatalf("%d groups move after %+v", len(next.Moves), b.dealer.hosts)
+		}
+	}
+}
+
 func TestAHostWithNoGroupLeftIsTriedAgainEverMoreRarely(t *testing.T) {
 	b, slow := newBench(4, 4), 0
 	for range 400 {

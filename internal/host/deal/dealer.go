@@ -39,6 +39,7 @@ type Dealer struct {
 type standing struct {
 	limit    float64 // bytes a second, since it has held the job up; otherwise 0
 	met      float64 // the last that it has met
+	ceiling  float64 // that, raised a little for each step since. A host that has not held the job up may be near it all the same
 	limited  bool    // it met one in the last step
 	lateFor  int     // the steps running in which it has been late
 	relapses int
@@ -64,11 +65,11 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	if !ok || len(d.hosts) == 1 || pace <= 0 {
 		return current
 	}
-	var work, longest, fastest float64
+	var work, longest, fastest, limited, limits float64
 	for place, r := range reports {
 		work += t.loads[place]
 		if r.Limited {
-			longest = max(longest, t.loads[place]/r.Rate)
+			longest, limited, limits = max(longest, t.loads[place]/r.Rate), limited+1, limits+r.Rate
 		}
 		fastest = max(fastest, r.Rate)
 	}
@@ -78,7 +79,11 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	sites := float64(d.site.Sites)
 	passes := max(2*(sites-1)/sites, 1)
 	// Hosts that have met no limit count alike. Any may only have had less to do, and by their own rates those that had more would get more.
-	ample := max(spare*passes*pace/float64(len(d.hosts)), fastest)
+	ample := spare * passes * pace / float64(len(d.hosts))
+	if 2*limited > float64(len(d.hosts)) { // the rest are then likely to be much the same
+		ample = limits / limited
+	}
+	ample = max(ample, fastest)
 	relieved := make([]bool, len(d.hosts))
 	for group, home := range t.homes {
 		relieved[home] = relieved[home] || t.places[group] != home
@@ -151,10 +156,13 @@ func (d *Dealer) learn(h *standing, r Report, took, ample float64, unmoved bool)
 	}
 	h.limited = r.Limited
 	if r.Limited {
-		h.met = r.Rate
+		h.met, h.ceiling = r.Rate, r.Rate
 		return r.Rate
 	}
-	return cmp.Or(h.limit, ample)
+	if h.ceiling > 0 {
+		h.ceiling = min(max(h.ceiling*(1+recovery/4), r.Rate), ample)
+	}
+	return cmp.Or(h.limit, h.ceiling, ample)
 }
 
 // takes returns how long a host would need with some more work.
@@ -184,6 +192,9 @@ func (t *table) bringHome(hosts []standing) {
 		}
 		allowed := max(aim, t.takes(at, 0)/gain)
 		idle := gain*had[home]/t.rates[home] <= allowed
+		if hosts[at].limited { // the bet is lost, and a group needs no gain to go home
+			allowed, idle = t.takes(at, -t.works[group]), true
+		}
 		if hosts[home].limit == 0 || (idle && t.takes(home, t.works[group]) <= allowed) {
 			t.move(group, home)
 		}

@@ -162,7 +162,8 @@ func (m measurement) run(t *testing.T) (got figures) {
 		without = append(without, mesh.Site(site))
 	}
 	dealt := 0
-	if sc.Job.Dealt = sc.Job.Dealt || *scaleDealt; sc.Job.Dealt {
+	sc.Job.Dealt = sc.Job.Dealt || *scaleDealt
+	if sc.Job.Dealt {
 		dealt = sc.Job.Rings
 	}
 	job := s.joinDealt(dealt, without...)

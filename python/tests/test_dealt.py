@@ -44,7 +44,8 @@ def train(notes: Path, reduce: str):
         inputs = torch.randint(-9, 9, (world, WIDTH + 1), generator=torch.Generator().manual_seed(number)).float() * world
         model.zero_grad()
         (model(inputs[rank, 1:]) * torch.arange(WIDTH + 1)).sum().backward()
-        torch.testing.assert_close(model.module.weight.grad, torch.arange(WIDTH + 1.0).outer(inputs[:, 1:].mean(0)), rtol=1e-5, atol=1e-2)
+        average = torch.arange(WIDTH + 1.0).outer(inputs[:, 1:].mean(0))
+        torch.testing.assert_close(model.module.weight.grad, average, rtol=1e-5, atol=1e-2)
         enough = torch.tensor(float((notes / "enough").exists()))
         dist.all_reduce(enough)
         if enough:

@@ -44,7 +44,8 @@ def test_some_ranks_may_carry_no_shard(size):
             values = torch.arange(elements, dtype=torch.float32)
             mine = channel.reduce_scatter(values + channel.rank, "sum")
             assert len(mine) == channel.carriers.count(channel.rank)
-            assert torch.equal(channel.all_gather(mine or [values[:0]], channel.cut(elements)), size * values + size * (size - 1) // 2)
+            whole = channel.all_gather(mine or [values[:0]], channel.cut(elements))
+            assert torch.equal(whole, size * values + size * (size - 1) // 2)
 
     each(run, channels(size))
 

@@ -12,8 +12,11 @@ from ...errors import BraidError
 from . import _collectives
 from ._collectives import Collective, flatten, lengths
 from ._pairwise import Pairwise
+from ._staging import raw
 
 Tensor = torch.Tensor
+
+_SMALL_EXCHANGE = 16 << 10  # bytes, of all ranks together, that every all_to_all sends with its sizes
 
 
 def _check_parts(call: str, parts: Sequence[Tensor], count: int, like: Tensor) -> None:
@@ -59,7 +62,7 @@ class Calls:
     def __init__(self, rank: int, places: list[tuple[int, int]], elastic: bool) -> None:
         self._rank, self._size, self._places = rank, len(places), places
         self._sites = len({site for site, _ in places})
-        self._pairwise = Pairwise(rank, places) if not elastic and Pairwise.suits(places) else None
+        self._pairwise = Pairwise(rank, places) if not elastic and self._sites > 1 else None
 
     def all_reduce(self, tensors: Sequence[Tensor], op: Reduction) -> Collective:
         _check_alike("all_reduce", tensors)
@@ -80,15 +83,15 @@ class Calls:
     def reduce_scatter(self, output: Tensor, inputs: Sequence[Tensor], op: Reduction) -> Collective:
         if len(inputs) != self._size or inputs[self._rank].numel() != output.numel() or inputs[0].dtype != output.dtype:
             raise ValueError(f"reduce_scatter needs {self._size} tensors of {output.dtype}, this rank's with {output.numel()} elements")
-        if self._pairwise and not _averages_integers(output, op) and len(set(lengths(inputs))) == 1:
+        if (pairwise := self._scattering(output, op)) and len(set(lengths(inputs))) == 1:
             _check_alike("reduce_scatter", inputs)
-            return self._pairwise.reduce_scatter(output, inputs, op)
+            return pairwise.reduce_scatter(output, inputs, op)
         return self.all_reduce(inputs, op).then("scattered", [output], lambda *totals: [totals[self._rank]])
 
     def reduce_scatter_single(self, output: Tensor, whole: Tensor, op: Reduction) -> Collective:
         _check_whole("reduce_scatter", whole, self._size, output)
-        if self._pairwise and not _averages_integers(output, op):
-            return self._pairwise.reduce_scatter(output, [whole], op)
+        if pairwise := self._scattering(output, op):
+            return pairwise.reduce_scatter(output, [whole], op)
         return self.all_reduce([whole], op).then("scattered", [output], self._own_part)
 
     def broadcast(self, tensor: Tensor, root: int, alone: bool) -> list[Collective]:
@@ -135,11 +138,32 @@ class Calls:
         return self._rows_at(tensor, root).then(f"to {root}", outputs, lambda *rows: [torch.cat(rows) for _ in outputs])
 
     def all_to_all(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor]) -> list[Collective]:
-        """Two collectives. No rank knows how much the others send each other, so the first tells them."""
+        """Two collectives. No rank knows how much the others send each other, so the first tells them.
+
+        It also carries a rank's inputs if they are very small. If all are, the second sends nothing.
+        """
         if len(outputs) != self._size or len(inputs) != self._size:
             raise ValueError(f"all_to_all needs {self._size} inputs and as many outputs, one for each rank")
         _check_alike("all_to_all", [*outputs, *inputs])
         table = torch.zeros(self._size, self._size, dtype=torch.int64, device="cpu")  # by sender, then receiver
+        dtype, room = inputs[0].dtype, max(_SMALL_EXCHANGE // self._size // 16, 1) * 16
+        small = torch.zeros(self._size, room, dtype=torch.uint8, device="cpu")
+
+        def first_row() -> Tensor:
+            row = torch.zeros(room + 8 * (self._size + 1), dtype=torch.uint8, device="cpu")
+            row[room:] = raw(torch.tensor([*lengths(inputs), dtype.itemsize], device="cpu"))
+            if (size := sum(lengths(inputs)) * dtype.itemsize) <= room:
+                row[:size] = raw(flatten(inputs))
+            return row
+
+        def first_values(*rows: Tensor) -> list[Tensor]:
+            numbers = torch.stack([row[room:] for row in rows]).view(torch.int64)
+            if (numbers[:, -1] != dtype.itemsize).any():
+                raise BraidError(f"all_to_all needs one dtype at all ranks, and this one has {dtype}")
+            return [numbers[:, :-1], torch.stack([row[:room] for row in rows])]
+
+        def are_small() -> bool:
+            return int(table.sum(1).max()) * dtype.itemsize <= room
 
         def padded_row() -> Tensor:
             row = flatten(inputs)
@@ -158,7 +182,13 @@ class Calls:
             exchange = self._pairwise.all_to_all(inputs, table)
         else:
             exchange = self._rows([*inputs, table], padded_row).then("cut", [], own_parts)
-        return [self.all_gather_single(table, torch.tensor(lengths(inputs), device="cpu")), exchange.then("to each", outputs, checked)]
+        rest = replace(
+            exchange,
+            prepare=lambda site: [None] * len(site.mine) if are_small() else exchange.prepare(site),
+            finish=lambda site, arrived: own_parts(*small.view(dtype)) if are_small() else exchange.finish(site, arrived),
+        )
+        first = self._rows(inputs, first_row).then("sizes", [table, small], first_values)
+        return [replace(first, foretells=True), rest.then("to each", outputs, checked)]
 
     def split(self, tensor: Tensor, sizes: Sequence[int]) -> Sequence[Tensor]:
         """A tensor's parts for all_to_all_single: so many rows each, or else equally many."""
@@ -166,6 +196,10 @@ class Calls:
         if len(sizes) != self._size or sum(sizes) != len(tensor):
             raise ValueError(f"all_to_all_single needs {self._size} split sizes that add up to {len(tensor)}, not {sizes}")
         return tensor.detach().split(sizes)
+
+    def _scattering(self, output: Tensor, op: Reduction) -> Pairwise | None:
+        """An all-reduce sends twice the bytes of a reduce-scatter, but no padding."""
+        return self._pairwise if self._pairwise and self._pairwise.padding < 2 and not _averages_integers(output, op) else None
 
     def _place(self, root: int) -> tuple[int, int]:
         if not 0 <= root < self._size:

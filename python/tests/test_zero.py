@@ -137,8 +137,9 @@ def test_drawn_scripts_give_gloos_model(lab, tmp_path, pytestconfig, nth, layout
 
 
 def counts(reshards, window):
-    """In the second iteration: the gathers sent as each layer runs, the most gradients under way, and the commits."""
+    """Once it has learnt the path: the gathers sent as each layer runs, the gradients under way, the commits and the calls."""
     model, optimizer = sharded(reshard_after_forward=reshards)
+    model.path = [2, 0, 3, 1]
     group, sent, scatters = dist.group.WORLD, [], []
     with mock.patch.object(_across, "_WINDOW", window):
         iterate(model, optimizer)

@@ -46,10 +46,12 @@ class _Gather:
 
     Attributes:
         plans: By the kind of pass, the gathers that followed this one when it last began one.
+        model: All its model's on this group, in the order of their modules, which is the first plan.
     """
 
-    def __init__(self, traffic: Traffic, unit: Unit, name: str, default: Any) -> None:
-        self.unit, self.name, self.allocate = unit, name, default.allocate
+    def __init__(self, traffic: Traffic, unit: Unit, name: str, model: list[_Gather], default: Any) -> None:
+        self.unit, self.name, self.model, self.allocate = unit, name, model, default.allocate
+        model.append(self)
         self.plans: dict[object, list[_Gather]] = {}
         self._traffic, self._default = traffic, default
         self.has_gradients = False  # the pass has. FSDP2 turns them off before it calls this
@@ -94,7 +96,8 @@ class Traffic:
             return False
         if kind != self._kind:
             self._forget()
-            self._kind, self._plan = kind, list(gather.plans.get(kind, []))
+            guess = [each for each in gather.model[:: -1 if in_backward() else 1] if each is not gather]
+            self._kind, self._plan = kind, list(gather.plans.get(kind, guess)) if self._prefetches else []
         return True
 
     def gather(self, gather: _Gather, whole: Tensor, shard: Tensor) -> Work:
@@ -134,7 +137,7 @@ class Traffic:
         self.sync.commit_forward_step()
 
     def _forget(self, *unused: object) -> None:
-        if self._seen and self._prefetches:
+        if self._seen:
             self._seen[0].plans[self._kind] = self._seen[1:]
         self._kind, self._seen, self._plan, self._early = None, [], [], {}
 
@@ -162,11 +165,12 @@ class ShardedAcrossSites(Sharded):
     def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
         super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
         self._hooked: set[Tensor] = set()  # parameters whose hooks await the commit
+        gathers: dict[Traffic, list[_Gather]] = {}
         for unit in self._units:
             traffic = getattr(unit.shards, "fsdp_traffic", None)
             name = f"unit {next(traffic.numbers)}" if traffic else ""
             if traffic:
-                unit.replace_default("all_gather", functools.partial(_Gather, traffic, unit, name))
+                unit.replace_default("all_gather", functools.partial(_Gather, traffic, unit, name, gathers.setdefault(traffic, [])))
             unit.take_over(functools.partial(self._post_backward, unit, traffic, name))
 
     def _post_backward(self, unit: Unit, traffic: Traffic | None, name: str) -> None:

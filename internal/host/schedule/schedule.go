@@ -3,7 +3,7 @@
 // It deals slices to the controller's mix of trees (chooser.go), or with no live
 // controller to a mix of its own (improvise.go). Other operations have mixes of their own (rooted.go).
 // An edge of any of them may take detours (edges.go). It also orders rings (order.go),
-// and says how a step is to begin (opening.go).
+// and says how a step is to begin (opening.go), or for one of middling size how all of it is to go (calendar.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package schedule
@@ -33,6 +33,9 @@ type Scheduler struct {
 	opening             *Opening
 	openedLarge         bool
 	opened              time.Time
+	calendar            *calendar // may be nil
+	shelved             *Draft    // likewise
+	dealt               int       // the calendar's last part that was
 
 	edges   []mesh.Route // as improvised
 	edgesAt time.Time

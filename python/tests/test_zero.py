@@ -95,7 +95,7 @@ def drawn(seed, device):
     for layer in model.layers if draw.random() < 0.2 else []:
         layer.set_force_sum_reduction_for_comms(True)
         layer.set_gradient_divide_factor(3)
-    ends = []
+    ends, repeats = [], model.reentrant is None and not (hooks and holds)  # see too_soon()
     with mock.patch.object(_across, "_WINDOW", draw.choice([1, 600, 1 << 20])):
         for i in range(3):
             optimizer.zero_grad(draw.random() < 0.5)
@@ -104,7 +104,7 @@ def drawn(seed, device):
                 model.set_requires_gradient_sync(is_last or not holds)
                 model.set_reshard_after_backward(is_last or not holds or seed % 2 == 0)
                 if wanders and not number:
-                    model.path = draw.sample(range(LAYERS), draw.randint(3, LAYERS)) + [0] * (model.reentrant is None)
+                    model.path = draw.sample(range(LAYERS), draw.randint(3, LAYERS)) + [0] * repeats
                 model(batch(10 * i + number).to(device)).backward()
             if clips and not hooks and not offload:
                 ends.append(nn.utils.clip_grad_norm_(model.parameters(), 0.1).full_tensor())
@@ -284,7 +284,7 @@ def test_killed_relays_change_no_bit(lab, tmp_path):
     torch.testing.assert_close(struck(lab, tmp_path, ["east/0", "west/1"], dies=False), want, atol=0, rtol=0)
 
 
-def too_soon():
+def too_soon(twice):
     model, optimizer = sharded()
     step_in_backward(model)
     braid.torch.begin()
@@ -292,10 +292,18 @@ def too_soon():
         model(batch(0)).backward()
     braid.torch.commit()
     model, optimizer = sharded()
-    model.midway = lambda x: x.register_hook(lambda gradient: optimizer.step()) and x
-    with pytest.raises(ValueError, match="after backward"):
+    if twice:
+        step_in_backward(model)
+        model.path = [0, 0]
+        model.set_requires_gradient_sync(False)
+        model(batch(0)).backward()
+        model.set_requires_gradient_sync(True)
+    else:
+        model.midway = lambda x: x.register_hook(lambda gradient: optimizer.step()) and x
+    with pytest.raises(ValueError, match="reduced twice" if twice else "after backward"):
         model(batch(0)).backward()
 
 
-def test_an_optimizer_cannot_step_before_the_commit(lab, tmp_path):
-    results(lab, tmp_path, too_soon)
+@pytest.mark.parametrize("twice", [False, True])
+def test_an_optimizer_cannot_step_before_the_commit(lab, tmp_path, twice):
+    results(lab, tmp_path, too_soon, twice=twice)

@@ -35,6 +35,7 @@ Tensor = torch.Tensor
 _WINDOW = 256 << 20
 
 _HOOK_TOO_SOON = "a gradient's hook would run before its sum has committed: step the optimizer after backward() and commit()"
+_HOOK_TWICE = "a layer is reduced twice in this pass, and hooks cannot run between: step the optimizer after backward()"
 _STALE = (
     "a layer's sharded weights were changed through .data, or by a fused kernel, after the pass had sent for them: "
     "change them between passes, or set BRAID_PREFETCH=0"
@@ -186,7 +187,9 @@ class ShardedAcrossSites(Sharded):
             self.passes.expect_gradients()
 
     def _put_off_hooks(self, parameter: Tensor) -> None:
-        if parameter in self._hooked or not after_outermost_pass(functools.partial(self._run_hooks, parameter)):
+        if parameter in self._hooked:
+            raise ValueError(_HOOK_TWICE)
+        if not after_outermost_pass(functools.partial(self._run_hooks, parameter)):
             raise ValueError(_HOOK_TOO_SOON)
         self._hooked.add(parameter)
 

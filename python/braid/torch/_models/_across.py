@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
@@ -166,12 +166,12 @@ class ShardedAcrossSites(Sharded):
     def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
         super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
         self._hooked: set[Tensor] = set()  # parameters whose hooks await the commit
-        gathers: dict[Traffic, list[_Gather]] = {}
+        gathers: dict[Traffic, list[_Gather]] = defaultdict(list)
         for unit in self._units:
             traffic = getattr(unit.shards, "fsdp_traffic", None)
             name = f"unit {next(traffic.numbers)}" if traffic else ""
             if traffic:
-                unit.replace_default("all_gather", functools.partial(_Gather, traffic, unit, name, gathers.setdefault(traffic, [])))
+                unit.replace_default("all_gather", functools.partial(_Gather, traffic, unit, name, gathers[traffic]))
             unit.take_over(functools.partial(self._post_backward, unit, traffic, name))
 
     def _post_backward(self, unit: Unit, traffic: Traffic | None, name: str) -> None:

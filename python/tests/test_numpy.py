@@ -7,7 +7,7 @@ import pytest
 from conftest import PATIENT, SITES, each, together
 
 import braid
-from braid import _connection
+from braid import _connection, _threads
 from braid._mail import Mailbox
 
 
@@ -103,6 +103,7 @@ with braid.join("dlpack", hosts={"east": [0], "west": [0], "north": [0]}) as job
 
 
 def test_threads_take_short_turns_only_while_a_step_is_open(team):
+    _threads.haste.forget()  # any steps that other tests have left open
     jobs, usual = team.join(), sys.getswitchinterval()
     steps = [job.step() for job in jobs]
     assert sys.getswitchinterval() < usual / 10

@@ -109,6 +109,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [epochs.md](epochs.md): an elastic epoch is what `attempts()` was given
 - [start-of-ddp.md](start-of-ddp.md): which differences DDP's broadcast may overwrite
 - [queued-calls.md](queued-calls.md): calls that every rank has queued share a step
+- [client-costs.md](client-costs.md): waiting messages, a busy thread, memory that stays, and small calls
 - [inside-a-site.md](inside-a-site.md): a tree for small calls, the site's own backend, and the cost at 512 ranks
 - [diloco.md](diloco.md): DiLoCo's rounds are an elastic job's iterations
 - [trainers.md](trainers.md): groups, stores and ranks that span launches

@@ -63,10 +63,18 @@ The one miss was a host too starved to answer, and the verdict was "cannot tell"
 | hosts that enter late have late trainers | under PyTorch a slow card makes its whole site late | a machine's trouble comes first |
 
 On real processes it named the stolen host in six steps of six of `stolen-host`, one of the two slow hosts in three of three of `two-slow-hosts`, with the other under *Also*, and nobody in 14 steps of Larkspur.
-Under DDP it named a lossy link in three of three. For a late rank it names both hosts of its site: telling them apart needs the record of the work inside a site.
+Under DDP it named a lossy link in three of three. For a late rank it named both hosts of its site, until the work inside a site was on record.
 
 **Found on the way.** With seeds 9069 and 9213, a site's only relay has a card of a tenth to a half of its healthy rate, and steps take 24 and 30 times as long.
 
 ## The page and `braid status`
 
 They guessed from one host's waits and the table's backlogs. That is gone, and they ask the nodes. The page asks only while it is viewed, so a run that nobody watches sends nothing more.
+
+## The trainer's part
+
+A rank notes four stages of each call, and sends them with its request to commit, as ages, so its clock does not matter. A request of their own would be one more wake for each step, and an older agent aborts a step at a type that it does not know.
+A stage costs 2.0 µs to note and 0.8 to encode. A DDP step of 1 MB took 0.109, 0.093 and 0.110 s with them, and 0.108, 0.097 and 0.123 without, at one rank a site.
+A host whose ranks all waited for their site is no longer called late, so the DDP run above now names `tokyo/1` alone.
+
+`torch.profiler` sees only its own thread unless it is asked for all. Ranges that the caller begins and a future ends would show by default, but could not begin when a stage does. They were not built.

@@ -18,7 +18,7 @@ Two sites of one rank, 40 ms apart at 1 Gbit/s with two relays each, on three co
 | 4,000 parameters, 8 passes: the training thread's CPU | 1.38, 1.25, 1.42 | 1.15, 0.98, 1.21 |
 | 100 MB of small frozen layers, 8 passes: the same | 0.72, 0.71, 0.80 | 0.55, 0.55, 0.63 |
 | a DDP step of 1 MB | 0.108, 0.097, 0.123 | 0.109, 0.093, 0.110 |
-| beside a busy thread, with the interval short only in steps | 0.34, 0.42, 0.34 | 0.28, 0.30, 0.20 |
+| beside a busy thread | 0.34, 0.42, 0.34 | 0.28, 0.30, 0.20 |
 
 By the reports' own scripts, once each: a message's CPU when 12,000 wait went from 1.47 ms to 0.08, a slow receiver's growth from 642 MiB to 93, and the shared memory after one large broadcast from 400 and 800 MiB to none.
 
@@ -39,8 +39,9 @@ The first version did not wake a held send when its own agent stopped, and that 
 
 ## A busy thread
 
-Each call into PyTorch, and each handing over, gives up the GIL, and then waits the switch interval of 5 ms for it. The threads are what makes a signal harmless, so they stay, and the interval is 0.2 ms while they work.
+Each call into PyTorch, and each handing over, gives up the GIL, and then waits the switch interval of 5 ms for it. The threads are what makes a signal harmless, so they stay, and the interval is 0.2 ms while a step is open.
 That is a setting of the whole process, so it is put back in between. No other value was tried. Covering `uninterrupted` and the checks after a pass's commit took a step from 0.167, 0.187 and 0.228 s to 0.188, 0.156 and 0.172, where Gloo took 0.177, 0.165 and 0.151.
+That (21937b83) was taken out again: it took a lock on the main thread, where a signal can leave it held, and the tests hung until it was gone.
 
 ## Memory
 

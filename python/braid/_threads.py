@@ -96,7 +96,7 @@ class Worker:
 
 class _Haste:
     """A step passes from thread to thread about a hundred times. Beside a Python thread that computes, each
-    waits for the interpreter's switch interval, which is 5 ms. So that is short while any step is open, or other such work is under way."""
+    waits for the interpreter's switch interval, which is 5 ms. So that is short while any step is open."""
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
@@ -156,12 +156,9 @@ def uninterrupted(function: Callable[P, T]) -> Callable[P, T]:
             return function(*args, **kwargs)
         worker = _stand_in()
         try:
-            haste.want(worker, True)
             return worker.call(lambda: function(*args, **kwargs))
         except BaseException:
             worker.call(lambda: None)  # returns once the function has
             raise
-        finally:
-            haste.want(worker, False)
 
     return call

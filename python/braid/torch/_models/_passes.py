@@ -12,7 +12,6 @@ from dataclasses import replace
 
 import torch
 
-from ..._threads import haste
 from .. import _compat
 from .._data._collectives import all_reduce
 from .._data._staging import local, raw
@@ -78,8 +77,6 @@ class Passes:
     def _ride(self, watch: Watch | None, attempt: Attempt) -> None:
         if self._last is attempt:
             return
-        if _compat.autograd.after_outermost_pass(lambda has_raised: haste.want(self, False)):  # the checks come after the step
-            haste.want(self, True)
         numbers = None if self._cleared is None else int(self._cleared), self._weights(watch), len(self.missed)
         self._last, self._cleared = attempt, False
         self.missed.clear()

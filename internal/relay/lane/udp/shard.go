@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -47,7 +48,7 @@ func (s *spell) margin(now time.Duration) float64 {
 	if now-s.began < youngSpell {
 		return youngMargin
 	}
-	return urgentMargin
+	return schedule.X("um", urgentMargin)
 }
 
 // mostUrgentLoss is the most loss that urgent parity provides for. At a crowded link's,

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -67,8 +66,6 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 				at += toll + draining + dearToll
 			case newest == j.rank && toll == usualToll && j.host.sender.Idle(j.sites[rank]):
 				at += idleToll
-			case toll == usualToll && o.attempt.takes(o.attempt.missing).Seconds() < schedule.X("tail", 0):
-				at += schedule.X("ttoll", 0.1) + draining
 			default:
 				at += toll + draining
 			}

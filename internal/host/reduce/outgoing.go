@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -105,10 +104,6 @@ func (out *outgoing) Sending(now time.Time) {
 		*a.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		a.now = now
 		out.Urgent = a.atTail()
-		if x := schedule.X("urg", 0); x > 0 {
-			_, latency := a.job.scheduler.Pace(now)
-			out.Urgent = out.Urgent && (!a.large || a.takes(a.missing).Seconds() < x*latency.Seconds())
-		}
 		a.job.chunks++
 		a.firstSent = cmp.Or(a.firstSent, now)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -204,7 +203,7 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 	}
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
-		margin = time.Duration(schedule.X("em", 0.04)*1e9)
+		margin = edgeMargin
 	}
 	latest := r.Shortest.Delay - r.Shortest.Held + ways.Seconds(t.waiting(r.To, q)/max(rate, 1)) - margin
 	choosy := q.messages[0].Mode == Edge && !r.Shortest.Jammed()
@@ -212,20 +211,10 @@ func (t *Transport) chooseDetour(now time.Time, r *ways.Route, q *queue) (best *
 		if p.Tied || (p.Price > r.Shortest.Price && !r.Shortest.Jammed()) {
 			continue
 		}
-		backlog := p.Backlog
-		if via := p.Sites[1]; choosy && schedule.X("idle", 0) > 0 && (t.Idle(via) || schedule.X("local", 0) > 0) && t.Access.Table[via].Uplink.Out == 0 {
-			table := t.Access.Table
-			backlog = ways.Seconds(float64(table.Waiting(via, r.To)) / table[via].Links[r.To].CapacityOrAssumed())
-			if w := table[0].Work.Jobs; len(w) == 0 || w[0].Unassigned == 0 {
-				backlog = max(backlog-time.Duration(schedule.X("age", 1)*float64(table[via].Age+now.Sub(t.Access.TableAt)+table[via].Links[t.cfg.Self.Site].RTT/2)), 0) + t.Wait(via)
-			} else if schedule.X("idle", 0) < 2 {
-				backlog = p.Backlog
-			}
-		}
-		if choosy && p.Capacity < r.Shortest.Capacity && backlog == p.Backlog && (backlog > 0 || schedule.X("idle", 0) == 0) { // it would take more of a narrower link's time than it saved
+		if choosy && p.Capacity < r.Shortest.Capacity { // it would take more of a narrower link's time than it saved
 			continue
 		}
-		if arrival := p.Delay + backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
+		if arrival := p.Delay + p.Backlog; arrival < latest && p != r.Shortest && !q.messages[0].Avoid.Has(p.Sites[1]) && (!choosy || t.atlas.HasSpare(now, p.Sites[1])) {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {
 				best, first, latest = p, relay, arrival
 			}

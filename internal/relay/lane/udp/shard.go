@@ -7,7 +7,6 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/proto/memory"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -48,7 +47,7 @@ func (s *spell) margin(now time.Duration) float64 {
 	if now-s.began < youngSpell {
 		return youngMargin
 	}
-	return schedule.X("um", urgentMargin)
+	return urgentMargin
 }
 
 // mostUrgentLoss is the most loss that urgent parity provides for. At a crowded link's,

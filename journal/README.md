@@ -51,6 +51,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
 - [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
+- [calendars.md](calendars.md): a step of middling size is booked by slots of time; what did not shorten a large one
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on

@@ -109,4 +109,4 @@ These were not kept (16bb3e4e). Errors are 0.03 to 0.05 for `eight`.
 - **`fragments`.** The calendar itself ends at 0.31 s, and the commit takes 0.16. Real processes add about 0.07 where they have the processors.
 - **`chatter`** takes 0.25 s simulated: its largest groups are over their equal shares of what goes direct. Its 4 MB get no calendar.
 - **A host that has just become slow** is measured after 0.9 s in `eight`, since a young measure is never under what it carried in the last 0.6 s. By then it has a second of chunks too many.
-- **A slow leaf receives nothing for 0.3 s.** As the root of the first slices, with one child, it would receive after two hops. That was not built.
+- **A slow leaf receives nothing for 0.3 s.** As the root of the first 0.15 or 0.3 s of slices, with one child, it receives after two hops. But `two-slow-hosts` then took 0.025 ± 0.009 and 0.09 ± 0.04 s longer than its 3.23 (05824f95), probably since the host's last sum leaves no sooner.

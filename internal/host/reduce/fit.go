@@ -125,14 +125,7 @@ func (f *fitter) fit(t *schedule.Trees, bytes float64) *schedule.Trees {
 	if !f.starsUp {
 		reduce = f.relieve(t.Reduce, inward, bytes)
 	}
-	t = t.WithParents(reduce, f.relieve(t.Spread, outward, bytes))
-	if slow := f.full(leafLoad).Sites(); f.straggles && !f.starsUp && len(slow) > 0 && f.due() < schedule.X("lead", 0)*float64(len(slow)) {
-		root := int(slow[int(f.bytes/bytes)%len(slow)])
-		if up, down := t.Children(root); up+down == 0 {
-			return schedule.TreesOf(root, rerooted(t.Reduce, root), rerooted(t.Spread, root))
-		}
-	}
-	return t
+	return t.WithParents(reduce, f.relieve(t.Spread, outward, bytes))
 }
 
 // due returns when the column would finish what it has been given, at its pace.

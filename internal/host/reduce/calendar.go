@@ -44,7 +44,8 @@ func (a *Attempt) foresee(now time.Time) {
 	}
 	j.forecast = f
 	if j.scheduler.WantsCalendar(now, j.expects()) {
-		if a.draft = j.scheduler.Draft(now, j.expects(), j.cfg.Reproducible); a.draft != nil {
+		a.draft = j.scheduler.Draft(now, j.expects(), j.cfg.Reproducible)
+		if a.draft != nil {
 			last.draft()
 		}
 	}

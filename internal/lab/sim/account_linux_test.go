@@ -43,7 +43,8 @@ func (a *account) watch(s *script) (stop func(results time.Duration)) {
 		for _, p := range s.live(relayRole) {
 			r.sent.Add(p.relay.core.Stats().Link)
 		}
-		if totals = append(totals, r); !stopped {
+		totals = append(totals, r)
+		if !stopped {
 			s.after(accountTick, read)
 		}
 	}

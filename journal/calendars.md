@@ -1,7 +1,7 @@
 # A calendar for a step that is all start and end
 
 **Decision.** A step that takes the links under 0.4 s gets trees, and a time for each of their edges, from a calendar that books links by slots of time. Larger steps keep the plan's mix.
-`fragments` gains about 0.1 s of 0.7. **`larkspur` and `sixteen` gain nothing, from this or from anything else tried here, and no limit is met.**
+`fragments` gains 0.06 to 0.1 s of 0.7. **`larkspur` and `sixteen` gain nothing, from this or from anything else tried here, and no limit is met.**
 
 Figures are simulated unless marked, with one standard error of paired steps. `scripts/study.sh NAME -account 60ms` prints the accounts.
 
@@ -40,8 +40,13 @@ The first two steps have none. Nor do jobs with prices, with two sites or over s
 
 ## What it gains
 
-| Real processes, alternately | b3971682 | With calendars |
+Every real step was verified. The first two rows are from 32 idle cores, in the benchmark's shapes, on 5656df86, which has others' changes of the day too.
+An earlier timing there showed nothing either way: the machine lost a quarter to a third of its time to other tenants, and both builds took 0.9 to 1.3 s.
+
+| Real processes, alternately | b3971682 | After |
 | --- | --- | --- |
+| `fragments`, its 14 steps before any fault; the limit is 0.46 | 0.69, 0.69, 0.67 | 0.64, 0.63, 0.60 |
+| `eight`, five steps, and their worst; the limits are 3.3 and 4.0 | 4.03, 4.06, 3.81; 4.95, 5.65, 4.37 | 3.76, 3.94, 3.81; 4.05, 4.92, 4.17 |
 | `fragments` at 1/25 on 8 cores of a busy machine, 14 steps, twice | 0.68, 0.72 | 0.59, 0.59 |
 | all 50 steps with their faults: mean; worst | 0.71; 1.01 | 0.61; 1.10. With the last row below, 0.62; 0.97 |
 
@@ -107,6 +112,7 @@ These were not kept (16bb3e4e). Errors are 0.03 to 0.05 for `eight`.
 
 - **`larkspur`.** Bytes and the commit come to 1.91 s, and steady links' two ends to 0.24: 2.15 for these steps, whose least is 1.71. So 2.2 needs most of the swings' 0.2 s. Finding a link that has grown, and fewer headers, are what we would try next.
 - **`fragments`.** The calendar itself ends at 0.31 s, and the commit takes 0.16. Real processes add about 0.07 where they have the processors.
+- **A calendar goes by the links alone.** Its trees are fitted to hosts that are known to be slow, but one that becomes so keeps its part for that step and the next.
 - **`chatter`** takes 0.25 s simulated: its largest groups are over their equal shares of what goes direct. Its 4 MB get no calendar.
 - **A host that has just become slow** is measured after 0.9 s in `eight`, since a young measure is never under what it carried in the last 0.6 s. By then it has a second of chunks too many.
 - **A slow leaf receives nothing for 0.3 s.** As the root of the first 0.15 or 0.3 s of slices, with one child, it receives after two hops. But `two-slow-hosts` then took 0.025 ± 0.009 and 0.09 ± 0.04 s longer than its 3.23 (05824f95), probably since the host's last sum leaves no sooner.

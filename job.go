@@ -60,7 +60,7 @@ type JobConfig struct {
 	Members map[string][]int
 	// Dealt, if not zero, is how many of the job's groups any host of a site could run. They are numbered from FirstDealt, and begin as Members says.
 	// Between steps Braid moves them from hosts that hold the job up to their siblings, and [Step.Dealt] says which are this host's. Give about eight for each host.
-	// Steps with two slow hosts took 1.8 s for 3.2 in the simulator (journal/dealt-groups.md). It is off because the caller must bring each input to
+	// Steps with two slow hosts took 2.3 s for 3.5 (journal/dealt-groups.md). It is off because the caller must bring each input to
 	// whichever host has its group. Set it where a site's gradient is summed among its hosts anyway, as in data parallelism. An elastic job cannot have it.
 	Dealt, FirstDealt int
 	// Weights makes an [Average] count each site so many times, from 1 to 65,535: say,

@@ -48,6 +48,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
 - [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
+- [dealt-groups.md](dealt-groups.md): groups move from a slow host to its siblings between steps, by a deal that needs no agreement
 - [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
 - [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it

@@ -82,12 +82,4 @@ The hot host needs 1.1 s for its results, which begin after about 0.45 s, and th
 - A member's card is idle inward for the first 0.4 s, and outward for the last. It could add early slices and forward late ones for nothing, if trees named an adder for each way.
 - Only all-reduce has adders, and not in a ring.
 
-## Next: groups that move
-
-Not built. Adders take away what a host does for others; its own input and result bind all the rest, and only a smaller share helps there.
-
-1. `Placement.Dealt` is already the one map from groups to hosts. Make it a value of the step: a site's first host proposes its site's next list, from the same rooms, and it travels and commits as an opening does (`opening.go`), in the digest. A change of view goes back to the listed one.
-2. Only a job that says its groups are *dealt* may move them. `Job.Group(n)` then works at every host, and `Step.Groups()` says which are this host's. A group that nobody runs, or two do, already fails as a mismatch.
-3. Hosts in one view have the list before they begin the step, but a message may be a step ahead. `Job.Admit` must judge such a one when it is taken from the early ones, and not on arrival.
-4. Error feedback's residuals are lost with a move, which the bound allows. An elastic job's state is fetched by group, so it should not move at first.
-5. Move only for a gain of a tenth or more, and in whole groups, so a job needs about eight for each host. A leader that changes has no opening and no capacities: send those with the list.
+Adders take away what a host does for others. Its own input and result shrink only when [groups move](dealt-groups.md).

@@ -92,7 +92,7 @@ Hosts waited 2.15 s for data, 0.4 to 1.2 s for the last vote, and 0.08 to 0.21 s
 
 **Why the last were last.** Each of the three worst steps waited for one host that lost 70 to 75% of its time. It still took in 91 to 115 MB and sent 65 to 77, where about 60 would do.
 The slowest hosts of bfd7c2bb's runs passed 100 to 160 MB, but seldom lost over 67%, so three runs each do not tell whether the longer tail is the code's or the tenants'.
-Such a host must still pass its own pinned shards, and only [dealing them](adders.md) or less CPU for a byte can shorten that. The bulk is 0.5 s over the least, the tail 0.6, and the commit 0.2 to 0.28.
+Such a host must still pass its own pinned shards, and only [dealing them](dealt-groups.md) or less CPU for a byte can shorten that. The bulk is 0.5 s over the least, the tail 0.6, and the commit 0.2 to 0.28.
 
 | Also, on ba1637a0, one run each | Sync, s | Limit |
 | --- | --- | --- |

@@ -41,7 +41,7 @@ Mean sync in seconds, first step included. Real processes ran alternately on 32 
 
 In the first four rows the machine's own host took cores, most of all in the first pinned run. `two-slow-hosts` takes 3.5 s in its first step, and then 1.8 to 2.6.
 **`stolen-host` and `noisy-tenth` gain nothing, and cannot:** another host is slow in every step. `stolen-for-long` is new, and has the same hosts stay slow.
-In the last three rows nothing moved, but for 66 groups in one run of `eight`. Dealt is 1 to 5% slower there by the means. That is within the steps' spread, and was not traced.
+In the last three rows nothing moved, but for 66 groups in one run of `eight`. Dealt is 1 to 5% slower there by the means. That is within the steps' spread, and was not traced; 72 simulated pairs of `hot-shards` differ by -0.02 ± 0.02 s.
 
 | The simulator, 32 steps, on 02296974, before the last fix below | Pinned | Dealt | Groups that moved |
 | --- | --- | --- | --- |

@@ -165,6 +165,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.closed, e.stop = closed, func() { end(nil) }
 	e.driver.Do(func(time.Time) { e.core.OnReplaced(func(time.Time) { end(ErrReplaced) }) }) // the relays then turn back to the other
 	e.serveObjects()
+	go e.timeline()
 	e.running.Go(func() {
 		e.connect()
 		if err := e.ended(); errors.Is(err, ErrReplaced) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 // A host or a relay under a light load is woken for every chunk, credit and acknowledgement, and on a
@@ -52,7 +53,14 @@ func (n *napper) follow(load float64, procs int) bool {
 		round = time.Duration(float64(mostWork) / load)
 	}
 	// A processor that naps takes no work from another that has too much (journal/rounds.md).
-	if procs > 1 || load*float64(round) < float64(leastWork) {
+	least := leastWork
+	if xc.A && n.round.Load() > 0 {
+		least /= 2
+	}
+	if xc.R && round == relayRound && load < 0.15 {
+		round *= 2
+	}
+	if procs > 1 || load*float64(round) < float64(least) {
 		n.round.Store(0)
 		return false
 	}
@@ -63,6 +71,9 @@ func (n *napper) follow(load float64, procs int) bool {
 
 // allowed returns the round, or less if something has come up since it was chosen that cannot wait so long.
 func (n *napper) allowed() time.Duration {
+	if xc.R && haste.Load() == 0 {
+		return time.Duration(n.round.Load())
+	}
 	return min(time.Duration(n.round.Load()), relayRound-time.Duration(haste.Load()))
 }
 

@@ -16,10 +16,10 @@ def run(shape, env, flags, steps=3):
     except SystemExit as e:
         return f"{env} {flags} failed {str(e)[-200:]}"
     return f"{shape} {env} {' '.join(flags)}: " + " ".join(f"{v:.2f}" for v in got.values())
-wide = [[("XC=a", []), ("XC=abcdefgl", [])], [("XC=acd", []), ("XC=aef", [])], [("XC=al", []), ("XC=ab", [])],
-        [("XC=ag", []), ("XC=ar", [])], [("XC=", ["--lane-mbps=100"]), ("XC=acdefl", [])], [("XC=abcdefglr", []), ("XC=a", [])]][n]
+half = ["--scale=40", "--relays=8", "--hosts=1"]
+wide = [["a", "acdfl"], ["al", "acd"], ["abcdefgl", "ag"], ["a", "acdfl"], ["abcdefglr", "af"], ["abcdfl", "al"]][n]
 with ThreadPoolExecutor() as pool:
-    print("\n".join(pool.map(lambda v: run("wide", *v), [("XC=z", []), *wide])))
-env, flags = [("", []), ("GOMAXPROCS=16", []), ("", ["--relays=8"]), ("", ["--relays=2"]), ("", ["--paths=direct"]), ("", ["--hosts=2"])][n]
-print(run("host", "XC=t " + env, flags))
-print("".join(Path("/tmp/timeline").read_text().splitlines(True)[-30:])[-1450:])
+    print("\n".join(pool.map(lambda v: run("wide", "XC=" + v, half), ["z", *wide])).replace(" ".join(half), ""))
+env, flags = [("tw GOMAXPROCS=16", []), ("t GOMAXPROCS=16", []), ("twk GOMAXPROCS=16", []), ("twkn GOMAXPROCS=16", []), ("twk", []), ("tw", ["--relays=2"])][n]
+print(run("host", "XC=" + env, flags))
+print("".join(Path("/tmp/timeline").read_text().splitlines(True)[-16:])[-1450:])

@@ -15,6 +15,7 @@
 package workers
 
 import (
+	"github.com/braid-net/braid/internal/proto/xc"
 	"runtime"
 	"sync"
 	"time"
@@ -38,6 +39,8 @@ const (
 	// done. They have been acknowledged, so nothing else would hold their senders back.
 	crowded = 512
 )
+
+var noSpin, large = xc.On("n"), xc.On("k")
 
 // Writers is a *lan.Writers.
 type Writers interface {
@@ -96,7 +99,7 @@ func (p *Pool) deserves(waiting int) bool {
 
 // Lock locks the driver for a reader or a worker.
 func Lock(d *drive.Driver) time.Time {
-	if Processors() >= manyProcessors {
+	if Processors() >= manyProcessors && !noSpin {
 		return d.LockEagerly()
 	}
 	return d.Lock()
@@ -183,6 +186,9 @@ func (w *worker) run() {
 
 func (p *Pool) nextBatch() int {
 	waiting, _ := p.engine.Tasks()
+	if large && Processors() >= manyProcessors {
+		return min(waiting, largeBatch)
+	}
 	if share := waiting / p.awake; share > batch && Processors() >= manyProcessors {
 		return min(share, largeBatch)
 	}

@@ -10,4 +10,4 @@ import (
 func On(letter string) bool { return strings.Contains(os.Getenv("XC"), letter) }
 
 // The trials.
-var A, B, C, D, E, F, G, H, L, R = On("a"), On("b"), On("c"), On("d"), On("e"), On("f"), On("g"), On("h"), On("l"), On("r")
+var A, B, C, D, E, F, G, H, L, R, P = On("a"), On("b"), On("c"), On("d"), On("e"), On("f"), On("g"), On("h"), On("l"), On("r"), On("p")

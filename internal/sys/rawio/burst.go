@@ -1,5 +1,9 @@
 package rawio
 
+import "github.com/braid-net/braid/internal/proto/xc"
+
+var duty = xc.On("w")
+
 const (
 	// A burst ends at burstBytes, which a core's cache holds, or at burstItems.
 	burstBytes = 256 << 10
@@ -11,7 +15,10 @@ const (
 )
 
 // Reader is a Socket, or what reads from one.
-type Reader interface{ BeforeWaiting(pause func()) }
+type Reader interface {
+	BeforeWaiting(pause func())
+	Waited() bool
+}
 
 // Bursts groups what a reader has read by whether it came together, so that what follows can be done once for all of it.
 // No burst is open while the reader waits. It is for one goroutine.
@@ -27,7 +34,10 @@ type Bursts struct {
 func NewBursts(reader Reader, end func(behind bool)) *Bursts {
 	b := &Bursts{reader: reader, end: end}
 	b.pause = func() {
-		b.unbroken = 0
+		b.unbroken++
+		if !duty {
+			b.unbroken = 0
+		}
 		b.End()
 	}
 	return b
@@ -38,6 +48,9 @@ func (b *Bursts) Open() bool { return b.items > 0 }
 
 // Add notes an item that has been read and passed on.
 func (b *Bursts) Add(bytes int) {
+	if duty && b.reader.Waited() {
+		b.unbroken = 0
+	}
 	b.items, b.bytes = b.items+1, b.bytes+bytes
 	if b.bytes >= behindBytes || (b.bytes >= burstBytes && b.unbroken < behindAfter) || b.items == burstItems {
 		b.unbroken++

@@ -17,9 +17,14 @@ def run(shape, env, flags, steps=3):
         return f"{env} {flags} failed {str(e)[-200:]}"
     return f"{shape} {env} {' '.join(flags)}: " + " ".join(f"{v:.2f}" for v in got.values())
 half = ["--scale=40", "--relays=8", "--hosts=1"]
-wide = [["a", "acdfl"], ["al", "acd"], ["abcdefgl", "ag"], ["a", "acdfl"], ["abcdefglr", "af"], ["abcdfl", "al"]][n]
 with ThreadPoolExecutor() as pool:
-    print("\n".join(pool.map(lambda v: run("wide", "XC=" + v, half), ["z", *wide])).replace(" ".join(half), ""))
-env, flags = [("tw GOMAXPROCS=16", []), ("t GOMAXPROCS=16", []), ("twk GOMAXPROCS=16", []), ("twkn GOMAXPROCS=16", []), ("twk", []), ("tw", ["--relays=2"])][n]
-print(run("host", "XC=" + env, flags))
-print("".join(Path("/tmp/timeline").read_text().splitlines(True)[-16:])[-1450:])
+    if n % 2 == 0:
+        print("\n".join(pool.map(lambda v: run("wide", "XC=" + v, half, 4), ["z", "ag", "ar"])).replace(" ".join(half), ""))
+    else:
+        def chat(x):
+            out = subprocess.run(f"XC={x} bin/braid lab --scenario scenarios/chatter.json --scale 1 --relays 2 --hosts 2 --steps 25 --page= | tail -2", shell=True, text=True, capture_output=True)
+            return x + " " + out.stdout[out.stdout.find("CPU"):].replace("\n", " ")[:110]
+        print("\n".join(pool.map(chat, ["z", "ag", "ar"])))
+for env, flags in [[("ts GOMAXPROCS=16", [])], [("tsk GOMAXPROCS=16", [])], [("tsk", [])], [("tsk GOMAXPROCS=16", ["--relays=6"])], [("ts", [])], [("tsk", ["--relays=2"])]][n]:
+    print(run("host", "XC=" + env, flags))
+    print("".join(Path("/tmp/timeline").read_text().splitlines(True)[-14:])[-1450:])

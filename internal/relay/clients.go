@@ -9,7 +9,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
@@ -119,9 +118,7 @@ func (fw *Forwarder) FromClient(now time.Time, c *Client, f *wire.Frame) {
 		fw.absorbed(now, f, fw.control.takeLocal(now, c, f))
 		return
 	}
-	if !xc.F || now.Sub(c.told) > 3*access.AnswerTime || f.Kind() != wire.KindPacket {
-		fw.owe(now, c)
-	}
+	fw.owe(now, c)
 	switch {
 	case f.Kind() == wire.KindWork, f.Kind() == wire.KindReport:
 		fw.absorbed(now, f, fw.control.takeLocal(now, c, f))
@@ -184,7 +181,7 @@ func (fw *Forwarder) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) 
 	a.released[f.Class()] += uint32(len(f.B))
 	a.queued -= len(f.B)
 	a.untold += len(f.B)
-	if a.untold >= access.Window(o.status())/2 && (!xc.E || a.untold >= 3*wire.ChunkSize) {
+	if a.untold >= access.Window(o.status())/2 {
 		fw.tell(now, c)
 	} else {
 		fw.owe(now, c)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 // A sender cannot tell a lost acknowledgement from a lost message, so it would leave a sound way for the fault of the way back.
@@ -25,7 +24,6 @@ const (
 
 // acks is the acknowledgements for one peer, as they go on the wire.
 type acks struct {
-	since     time.Time
 	owed      []byte
 	echoes    []byte // the numbers of the last messages accepted
 	echoUntil time.Time
@@ -43,12 +41,7 @@ func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time
 	a := &p.acks
 	if len(a.owed) == 0 {
 		t.acking = append(t.acking, p)
-		if xc.L {
-			a.since = now
-			t.TickBy(now.Add(4 * ackDelay))
-		} else {
-			t.TickBy(now.Add(ackDelay))
-		}
+		t.TickBy(now.Add(ackDelay))
 	}
 	answer := byte(ackAccepted)
 	switch verdict {

@@ -8,7 +8,6 @@ import (
 	"github.com/braid-net/braid/internal/host/ways"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 // peer is another endpoint, and all that waits for it alone.
@@ -85,14 +84,10 @@ func (t *Transport) postAs(now time.Time, p *peer, typ Type, frame func(wire.Hea
 }
 
 func (t *Transport) tickPeers(now time.Time) {
-	t.acking = slices.DeleteFunc(t.acking, func(p *peer) bool {
-		if due := p.acks.since.Add(4 * ackDelay); xc.L && len(p.acks.owed) > 0 && now.Before(due) {
-			t.TickBy(due)
-			return false
-		}
+	for _, p := range t.acking {
 		t.sendAcks(now, p)
-		return true
-	})
+	}
+	t.acking = t.acking[:0]
 	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {
 		for p.parked.Len() > 0 && p.parked.messages[0].dead() {
 			t.Cancel(p.parked.messages[0]) // it was for a process that has been replaced

@@ -22,7 +22,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 const (
@@ -180,9 +179,6 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 		doubtful = doubtful || p.doubtful(now)
 	}
 	closely, every := own.Busy || doubtful || own.Resending, busyEvery
-	if xc.G {
-		every *= 3
-	}
 	switch {
 	case own.Loaded:
 		every = loadedEvery

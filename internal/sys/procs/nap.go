@@ -57,6 +57,10 @@ func (n *napper) follow(load float64, procs int) bool {
 	if xc.A && n.round.Load() > 0 {
 		least /= 2
 	}
+	if xc.G && round == relayRound && load < 0.16 && load >= 0.03 {
+		round = round * 3 / 2
+		least = least * 3 / 2
+	}
 	if xc.R && round == relayRound && load < 0.15 {
 		round *= 2
 	}
@@ -71,7 +75,7 @@ func (n *napper) follow(load float64, procs int) bool {
 
 // allowed returns the round, or less if something has come up since it was chosen that cannot wait so long.
 func (n *napper) allowed() time.Duration {
-	if xc.R && haste.Load() == 0 {
+	if (xc.R || xc.G) && haste.Load() == 0 {
 		return time.Duration(n.round.Load())
 	}
 	return min(time.Duration(n.round.Load()), relayRound-time.Duration(haste.Load()))

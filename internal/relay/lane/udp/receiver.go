@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 const (
@@ -182,9 +181,6 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	wait := ackTime
 	if r.unacked < fewPackets && !r.padded {
 		wait = slowAckTime
-	}
-	if xc.C && !r.padded {
-		wait = 20 * time.Millisecond
 	}
 	if r.unacked == 0 || (!r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < wait) {
 		return dst

@@ -8,7 +8,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
@@ -388,11 +387,6 @@ func (f *outgoing) queue(q *fifo.Queue[shardOf], shards int, purpose mesh.Purpos
 
 // batch seals shards of one size from the front of a queue.
 func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []byte, size int) {
-	if rest := q.Len(); xc.B && rest > 0 {
-		if all := rest * (q.At(0).frame.size + headerSize + tagSize); all <= min(limit*5/2, MaxBatch) {
-			limit = all
-		}
-	}
 	// A batch may run over to finish a frame, which saves a write of a few packets.
 	if rest := q.Len(); rest > 0 {
 		if all := rest * (q.At(0).frame.size + headerSize + tagSize); all <= min(limit*3/2, MaxBatch) {
@@ -453,9 +447,6 @@ func (s *Sender) pingDue() time.Duration {
 	case s.lastPing < s.mtu.tried && s.rate.Capacity() < lane.Slow: // only a later packet shows that the try was lost, and none may go for seconds
 		return s.mtu.tried + tailPing
 	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
-		if xc.D {
-			return s.lastSent + min(max(tailPing, s.rate.RTT()/8), every)
-		}
 		return s.lastSent + tailPing
 	case s.awaited > 0:
 		return s.lastSent + every

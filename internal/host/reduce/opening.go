@@ -12,7 +12,6 @@ import (
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 // A leader's word takes a delay to arrive, so it says one step ahead how a group is to begin. It sends that opening with the
@@ -106,11 +105,7 @@ func (o *Op) takePlace() {
 		onLink /= len(j.sites)
 	}
 	rounded := o.spec.Kind == AllReduce && o.codec().Lossy() // each root would have its own term exact
-	tiny := tinyBytes
-	if xc.On("m") && o.name.Group >= 1024 {
-		tiny = 0
-	}
-	o.direct = j.cfg.Schedule == Auto && !rounded && onLink <= max(o.opening().Direct-g.direct, tiny)
+	o.direct = j.cfg.Schedule == Auto && !rounded && onLink <= max(o.opening().Direct-g.direct, tinyBytes)
 	if o.direct {
 		g.direct += onLink
 	}

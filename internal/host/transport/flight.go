@@ -8,7 +8,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 const (
@@ -317,9 +316,6 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
 	if wait >= longestLag && f.message.Class != wire.Control {
 		wait = max(wait, unknownLag)
-	}
-	if m := f.message; xc.H && m.Class == wire.Control && m.failures > 0 {
-		return 2*wait + f.timeout()*time.Duration(1<<min(m.failures, 3)-1)
 	}
 	return 2 * wait // the queues may be growing, and the news of them is old
 }

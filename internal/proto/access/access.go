@@ -10,7 +10,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 const (
@@ -211,9 +210,6 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 	r := s.Relay(id)
 	if r == nil || r.port == nil {
 		return nil
-	}
-	if xc.P && !r.alive && !r.asked.IsZero() {
-		s.crowdedAt = now
 	}
 	r.heard, r.asked = now, time.Time{}
 	s.setAlive(r, true)

@@ -52,10 +52,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.LateFetch:        "was excluded, though nothing has failed|it has only been late|was silent for only",
 		plant.YoungerStops:     "told that it has been replaced|failed at .*replaced",
 		plant.BarePriorities:   "less than a share",
+		plant.ShareByHost:      "off its weight",
 		plant.BusyStalls:       "less than a share: .*background true",
 		plant.BlindRetries:     "less than a share",
 		plant.LostNotice:       "has not finished the step",
 		plant.StaleView:        "two histories",
+		plant.MoveLost:         "was dealt to 0 hosts",
+		plant.MoveKeepsOpening: "for no reason|has not finished the step",
+		plant.MoveOutlivesView: "was dealt to . hosts|has not finished the step",
 		plant.FalseTie:         "are tied, though they are independent",
 		plant.NoFence:          "two runs",
 		plant.NoAnchor:         "was lost with no cause",
@@ -105,6 +109,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestLaunchSeeds"}
 	case plant.SiblingDrops, plant.SiblingDoubles, plant.SiblingBitFlip:
 		return []string{"TestAdderSeeds", "TestElasticAdderSeeds"}
+	case plant.MoveLost, plant.MoveKeepsOpening, plant.MoveOutlivesView:
+		return []string{"TestMoveSeeds"}
 	case plant.NoAnchor:
 		return []string{"TestOnlyRelaySeeds"}
 	case plant.AnyDisk, plant.StaleAnchor:
@@ -123,6 +129,8 @@ func familiesOf(bug plant.Bug) []string {
 		return []string{"TestGraceSeeds"}
 	case plant.BarePriorities, plant.BusyStalls, plant.BlindRetries:
 		return []string{"TestShareSeeds"}
+	case plant.ShareByHost:
+		return []string{"WeightsThatChange"}
 	case plant.FalseTie:
 		return []string{"TestMetroSeeds"}
 	case plant.GraceHang:

@@ -29,6 +29,7 @@ type study struct {
 	gap     time.Duration       // all of it is simulated
 	allowed time.Duration       // for a step, on the traces' clock
 	floors  map[float64]float64 // that are already known, by start
+	account *account            // may be nil
 }
 
 // floor works on a nil study too.
@@ -37,6 +38,14 @@ func (s *study) floor(sc *scenario.Scenario, startS float64) float64 {
 		return s.floors[startS]
 	}
 	return floor.Seconds(sc, floor.Trees, startS)
+}
+
+// watch is account.watch, and works on a nil study too.
+func (s *study) watch(world *script) (stop func(results time.Duration)) {
+	if s == nil || s.account == nil {
+		return func(time.Duration) {}
+	}
+	return s.account.watch(world)
 }
 
 // findings are a study's.
@@ -99,6 +108,10 @@ func runStudy(t *testing.T, before findings) findings {
 			s.floors[step.Start] = step.Floor
 		}
 	}
+	if *studyAccount > 0 {
+		s.account = new(account)
+		defer s.account.print(*studyAccount)
+	}
 	t.Run("all", func(t *testing.T) {
 		for i := range got.Worlds {
 			t.Run(fmt.Sprint(i), func(t *testing.T) {
@@ -141,7 +154,13 @@ func (f findings) print() {
 				held[k] += at / float64(len(f.Worlds)*len(w.Steps))
 			}
 		}
-		fmt.Printf("from %5.1f s: %.2f\n", w.Steps[0].Start, syncs[i])
+		fmt.Printf("from %5.1f s: %.2f", w.Steps[0].Start, syncs[i])
+		for k, step := range w.Steps {
+			if step.Moved != w.Steps[max(k, 1)-1].Moved || (k == 0 && step.Moved > 0) {
+				fmt.Printf(", %d moved after step %d", step.Moved, k)
+			}
+		}
+		fmt.Println()
 	}
 	all := slices.Concat(syncs...)
 	fmt.Printf("%d steps: sync %.3f ± %.3f s, worst %.2f, commit %.3f, least %.3f, floor %.3f\n", len(all), meanOf(all), errorOfGroups(syncs), slices.Max(all), meanOf(commits), meanOf(leasts), meanOf(floors))

@@ -41,7 +41,7 @@ func (r *rush) count(now time.Time, tasks, processors int) {
 	if r.on.Load() {
 		least /= 2
 	}
-	r.on.Store(processors >= rushProcessors && time.Duration(r.tasks)*rushPeriod >= time.Duration(least)*elapsed && useDesk)
+	r.on.Store(processors >= rushProcessors && float64(r.tasks)*rushPeriod.Seconds() >= float64(least)*elapsed.Seconds() && useDesk)
 	r.since, r.tasks = now, 0
 }
 

@@ -19,10 +19,12 @@ import (
 const (
 	// A round is the most that a nap delays anything. Relays keep 25 ms of a host's chunks queued.
 	hostRound = 2 * time.Millisecond
-	// A relay's work comes in smaller pieces. Its round is still well under what makes a checkup late.
-	relayRound = 4 * time.Millisecond
-	// With less than leastWork in a round there is little to gather, and a lone small operation should not wait.
-	leastWork = 160 * time.Microsecond
+	// A relay's work comes in smaller pieces. A checkup's answer waits for a round, which must not pass for a queue: see mesh.NoRelayQueue.
+	relayRound = 6 * time.Millisecond
+	// With less than leastWork in a round, or in gatherTime, there is little to gather, and a lone small operation should not wait.
+	// Rounds that have begun go on down to half of that. They lower the load that they are judged by, and would otherwise end themselves.
+	leastWork  = 160 * time.Microsecond
+	gatherTime = 4 * time.Millisecond
 	// With more than mostWork a longer round saves nothing, and its bursts would hold the load below what gets another processor.
 	mostWork = time.Millisecond
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
@@ -52,19 +54,15 @@ func (n *napper) follow(load float64, procs int) bool {
 	if load*float64(round) > float64(mostWork) {
 		round = time.Duration(float64(mostWork) / load)
 	}
-	// A processor that naps takes no work from another that has too much (journal/rounds.md).
 	least := leastWork
-	if xc.A && n.round.Load() > 0 {
+	if n.round.Load() > 0 && xc.A {
 		least /= 2
 	}
-	if xc.G && round == relayRound && load < 0.16 && load >= 0.03 {
-		round = round * 3 / 2
-		least = least * 3 / 2
+	if !xc.G {
+		round = min(round, gatherTime)
 	}
-	if xc.R && round == relayRound && load < 0.15 {
-		round *= 2
-	}
-	if procs > 1 || load*float64(round) < float64(least) {
+	// A processor that naps takes no work from another that has too much (journal/rounds.md).
+	if procs > 1 || load*float64(min(round, gatherTime)) < float64(least) {
 		n.round.Store(0)
 		return false
 	}
@@ -75,9 +73,6 @@ func (n *napper) follow(load float64, procs int) bool {
 
 // allowed returns the round, or less if something has come up since it was chosen that cannot wait so long.
 func (n *napper) allowed() time.Duration {
-	if (xc.R || xc.G) && haste.Load() == 0 {
-		return time.Duration(n.round.Load())
-	}
 	return min(time.Duration(n.round.Load()), relayRound-time.Duration(haste.Load()))
 }
 

@@ -1,9 +1,5 @@
 package rawio
 
-import "github.com/braid-net/braid/internal/proto/xc"
-
-var duty = xc.On("w")
-
 const (
 	// A burst ends at burstBytes, which a core's cache holds, or at burstItems.
 	burstBytes = 256 << 10
@@ -15,10 +11,7 @@ const (
 )
 
 // Reader is a Socket, or what reads from one.
-type Reader interface {
-	BeforeWaiting(pause func())
-	Waited() bool
-}
+type Reader interface{ BeforeWaiting(pause func()) }
 
 // Bursts groups what a reader has read by whether it came together, so that what follows can be done once for all of it.
 // No burst is open while the reader waits. It is for one goroutine.
@@ -34,10 +27,7 @@ type Bursts struct {
 func NewBursts(reader Reader, end func(behind bool)) *Bursts {
 	b := &Bursts{reader: reader, end: end}
 	b.pause = func() {
-		b.unbroken++
-		if !duty {
-			b.unbroken = 0
-		}
+		b.unbroken = 0
 		b.End()
 	}
 	return b
@@ -48,9 +38,6 @@ func (b *Bursts) Open() bool { return b.items > 0 }
 
 // Add notes an item that has been read and passed on.
 func (b *Bursts) Add(bytes int) {
-	if duty && b.reader.Waited() {
-		b.unbroken = 0
-	}
 	b.items, b.bytes = b.items+1, b.bytes+bytes
 	if b.bytes >= behindBytes || (b.bytes >= burstBytes && b.unbroken < behindAfter) || b.items == burstItems {
 		b.unbroken++

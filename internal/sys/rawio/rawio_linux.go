@@ -61,7 +61,6 @@ type call struct {
 	n       int
 	errno   syscall.Errno
 	hasty   bool // it ends with EAGAIN, and does not wait
-	waited  bool
 	try     func(fd uintptr) bool
 }
 
@@ -96,9 +95,7 @@ func (c *call) bind(trap, flags uintptr) {
 			n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&c.header)), flags)
 			c.n, c.errno = int(n), errno
 			if errno != unix.EINTR {
-				done := errno != unix.EAGAIN || c.hasty
-				c.waited = c.waited || !done
-				return done
+				return errno != unix.EAGAIN || c.hasty
 			}
 		}
 	}
@@ -125,13 +122,6 @@ func (c *call) result(name string, err error) (int, error) {
 
 // BeforeWaiting has the reader call pause, once, when it has read all that has come. pause may write, or close the connection.
 func (s *Socket) BeforeWaiting(pause func()) { s.pause = pause }
-
-// Waited reports whether the reader has had to wait since it last asked.
-func (s *Socket) Waited() bool {
-	waited := s.in.waited
-	s.in.waited = false
-	return waited
-}
 
 func (s *Socket) read() (int, error) {
 	if pause := s.pause; pause != nil {

@@ -111,9 +111,6 @@ func (c *Conn) ReadFrame() (*wire.Frame, error) {
 // BeforeWaiting has pause called once, by the reader, no later than when ReadFrame would wait.
 func (c *Conn) BeforeWaiting(pause func()) { c.socket.stream.BeforeWaiting(pause) }
 
-// Waited reports whether ReadFrame has waited since the reader last asked.
-func (c *Conn) Waited() bool { return c.socket.stream.Waited() }
-
 func (c *Conn) readSealed(frame []byte) error {
 	record, err := c.socket.take(RecordOverhead + len(frame))
 	if err != nil {

@@ -28,7 +28,6 @@ const (
 type stream interface {
 	ReadTwo(first, second []byte) (int, error)
 	BeforeWaiting(pause func())
-	Waited() bool
 	WriteParts(parts [][]byte, wait bool) (left [][]byte, err error)
 }
 
@@ -38,8 +37,6 @@ type plain struct{ io.ReadWriter }
 func (p plain) ReadTwo(first, _ []byte) (int, error) { return p.Read(first) }
 
 func (plain) BeforeWaiting(pause func()) { pause() }
-
-func (plain) Waited() bool { return true }
 
 func (p plain) WriteParts(parts [][]byte, wait bool) ([][]byte, error) {
 	if !wait {

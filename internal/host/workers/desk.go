@@ -60,6 +60,7 @@ func (p *Pool) serve() {
 			for n := 1; n < mostTurns && len(p.turns) > 0; n++ {
 				(<-p.turns)(now)
 			}
+			p.rush.count(now, 0, Processors()) // or one would outlast its tasks
 			p.driver.Unlock()
 			p.writers.Release(true)
 		case <-p.stop:

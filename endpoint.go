@@ -62,13 +62,13 @@ type Endpoint struct {
 	driver  *drive.Driver
 	workers *workers.Pool
 	writers lan.Writers
-	readers [mesh.MaxRelays]*workers.Reader // each belongs to the goroutine that reads from one relay
-	core    *endpoint.Endpoint              // guarded by driver
-	jobs    map[*Job]bool                   // guarded by driver
-	checked map[pki.Identity]error          // guarded by driver: the verdicts on hosts' certificates that the book lacks
-	tallies tallies                         // guarded by driver
-	objects objects                         // guarded by driver
-	stepLog *steplog.Log                    // may be nil
+	bursts  [mesh.MaxRelays][]*wire.Frame // each belongs to the reader of one relay
+	core    *endpoint.Endpoint            // guarded by driver
+	jobs    map[*Job]bool                 // guarded by driver
+	checked map[pki.Identity]error        // guarded by driver: the verdicts on hosts' certificates that the book lacks
+	tallies tallies                       // guarded by driver
+	objects objects                       // guarded by driver
+	stepLog *steplog.Log                  // may be nil
 	closed  context.Context
 	stop    func()
 	closing sync.Once
@@ -166,7 +166,6 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.closed, e.stop = closed, func() { end(nil) }
 	e.driver.Do(func(time.Time) { e.core.OnReplaced(func(time.Time) { end(ErrReplaced) }) }) // the relays then turn back to the other
 	e.serveObjects()
-	go e.timeline()
 	e.running.Go(func() {
 		e.connect()
 		if err := e.ended(); errors.Is(err, ErrReplaced) {
@@ -206,9 +205,9 @@ func (e *Endpoint) connect() {
 			e.driver.Do(func(now time.Time) { wills = e.core.Collectives.Wills(now) })
 			return wills
 		},
-		Attach:   e.attach,
+		Attach:   func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
 		Receive:  e.receive,
-		EndBurst: func(relay uint8, behind bool) { e.readers[relay].EndBurst(behind) },
+		EndBurst: e.takeBurst,
 		Writers:  &e.writers,
 		Follow: func(c *config.Cluster) {
 			e.driver.Do(func(time.Time) {
@@ -224,20 +223,28 @@ func (e *Endpoint) connect() {
 	})
 }
 
-// attach takes a connection to a relay, or with a nil port its end.
-func (e *Endpoint) attach(relay uint8, port access.Port) {
-	if port == nil {
-		e.readers[relay].Wait()
-	} else {
-		e.readers[relay] = e.workers.NewReader(func(now time.Time, f *wire.Frame) { e.core.FromRelay(now, relay, f) })
-	}
-	e.driver.Do(func(time.Time) { e.core.Access.Attach(relay, port) })
-}
-
 // receive takes a frame from a relay.
 func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
 	e.core.Keys.Decrypt(f)
-	e.readers[relay].Add(f)
+	e.bursts[relay] = append(e.bursts[relay], f)
+}
+
+// takeBurst acts on what a relay has sent, in one turn of the lock. It returns late if the workers have fallen behind.
+func (e *Endpoint) takeBurst(relay uint8, behind bool) {
+	frames := e.bursts[relay]
+	turn := func() workers.Turn {
+		e.writers.Hold()
+		defer e.writers.Release(behind)
+		now := workers.Lock(e.driver)
+		defer e.driver.Unlock()
+		for _, f := range frames {
+			e.core.FromRelay(now, relay, f)
+		}
+		return e.workers.Turn(behind)
+	}()
+	clear(frames)
+	e.bursts[relay] = frames[:0]
+	turn.Take()
 }
 
 // Addr returns the endpoint's own address, with no port.

@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/stage"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // What a goroutine defers often needs the lock. If a panic kept it, the process would hang in silence, and never end.
 func TestAPanicLetsGoOfTheEndpoint(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*stage.Actor){
-		"as a frame comes": func(a *stage.Actor) {
-			a.Receive(a.Status.Frame(), func(time.Time, *wire.Frame) { panic("a bug") })
-		},
+		"as a frame comes": func(a *stage.Actor) { a.Receive(0, a.Status.Frame()) }, // an actor has no workers
 		"as a caller waits": func(a *stage.Actor) {
 			_ = a.Await(func(time.Time) bool { panic("a bug") })
 		},

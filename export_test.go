@@ -7,7 +7,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/onset"
-	"github.com/braid-net/braid/internal/host/workers"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
@@ -18,12 +17,9 @@ import (
 
 func (e *Endpoint) SetNode(node *config.Node, log *slog.Logger) { e.node, e.log = node, log }
 
-func (e *Endpoint) Receive(f *wire.Frame, deliver func(time.Time, *wire.Frame)) {
-	pool := workers.Start(e.driver, e.core.Collectives.Host, &e.writers)
-	defer pool.Stop()
-	r := pool.NewReader(deliver)
-	r.Add(f)
-	r.EndBurst(false)
+func (e *Endpoint) Receive(relay uint8, f *wire.Frame) {
+	e.receive(relay, f)
+	e.takeBurst(relay, false)
 }
 
 func (e *Endpoint) Await(try func(time.Time) bool) error {

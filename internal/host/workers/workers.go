@@ -15,8 +15,6 @@
 package workers
 
 import (
-	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/xc"
 	"runtime"
 	"sync"
 	"time"
@@ -41,8 +39,6 @@ const (
 	crowded = 512
 )
 
-var noSpin, large = xc.On("n"), xc.On("k")
-
 // Writers is a *lan.Writers.
 type Writers interface {
 	Hold()
@@ -56,8 +52,6 @@ type Pool struct {
 	writers Writers
 	stop    chan struct{}
 	running sync.WaitGroup
-	rush    rush
-	turns   chan func(time.Time) // for the desk; each reader and worker leaves at most one
 
 	// Guarded by driver.
 	idle    []*worker // the last to rest is the first woken, while its cache is warm
@@ -74,8 +68,7 @@ type worker struct {
 
 // Start starts the workers of an engine that driver guards.
 func Start(driver *drive.Driver, engine *reduce.Host, writers Writers) *Pool {
-	p := &Pool{driver: driver, engine: engine, writers: writers, stop: make(chan struct{}), turns: make(chan func(time.Time), mesh.MaxRelays+most)}
-	p.running.Go(p.serve)
+	p := &Pool{driver: driver, engine: engine, writers: writers, stop: make(chan struct{})}
 	for range min(runtime.NumCPU(), most) {
 		w := &worker{wake: drive.NewSignal()}
 		p.idle = append(p.idle, w)
@@ -103,7 +96,7 @@ func (p *Pool) deserves(waiting int) bool {
 
 // Lock locks the driver for a reader or a worker.
 func Lock(d *drive.Driver) time.Time {
-	if Processors() >= manyProcessors && !noSpin {
+	if Processors() >= manyProcessors {
 		return d.LockEagerly()
 	}
 	return d.Lock()
@@ -114,6 +107,34 @@ func (p *Pool) hire() *worker {
 	w := p.idle[last]
 	p.idle, p.awake = p.idle[:last], p.awake+1
 	return w
+}
+
+// Turn is what a reader has to do before it reads more.
+type Turn struct {
+	pool   *Pool
+	worker *worker // nil if it has no tasks
+	relief <-chan struct{}
+}
+
+// Turn gives a reader that is not behind the first tasks, whose chunks are in its core's cache. It needs the driver locked.
+func (p *Pool) Turn(behind bool) Turn {
+	var w *worker
+	if _, arrived := p.engine.Tasks(); arrived > 0 && !behind && len(p.idle) > 0 {
+		w = p.hire()
+		p.take(w, min(arrived, tasksEach))
+	}
+	return Turn{p, w, p.relief()}
+}
+
+// Take must be called, with the driver unlocked. It returns late if the workers have fallen behind.
+func (t Turn) Take() {
+	if t.worker != nil {
+		t.worker.run()
+		t.pool.exchange(t.worker, false)
+	}
+	if t.relief != nil {
+		<-t.relief
+	}
 }
 
 // relief returns a channel to wait on before reading more, or nil if there is no need.
@@ -135,27 +156,18 @@ func (p *Pool) Stop() {
 }
 
 func (p *Pool) work(w *worker) {
-	atDesk := func(now time.Time) {
-		if p.exchangeLocked(now, w, true) {
-			w.wake.Raise()
-		}
-	}
 	for {
 		select {
 		case <-w.wake:
 		case <-p.stop:
 			return
 		}
-		for more := true; more; more = p.exchange(w, true) {
-			if len(w.tasks) >= batch && !p.rush.on.Load() {
+		for p.exchange(w, true) {
+			if len(w.tasks) >= batch {
 				// On a host with one processor, what has just been sent would otherwise wait 10 ms to be written.
 				runtime.Gosched()
 			}
 			w.run()
-			if p.rush.on.Load() {
-				p.turns <- atDesk
-				break
-			}
 		}
 	}
 }
@@ -171,9 +183,6 @@ func (w *worker) run() {
 
 func (p *Pool) nextBatch() int {
 	waiting, _ := p.engine.Tasks()
-	if large && Processors() >= manyProcessors {
-		return min(waiting, largeBatch)
-	}
 	if share := waiting / p.awake; share > batch && Processors() >= manyProcessors {
 		return min(share, largeBatch)
 	}
@@ -192,11 +201,6 @@ func (p *Pool) exchange(w *worker, goOn bool) (more bool) {
 	defer p.writers.Release(false)
 	now := Lock(p.driver)
 	defer p.driver.Unlock()
-	return p.exchangeLocked(now, w, goOn)
-}
-
-func (p *Pool) exchangeLocked(now time.Time, w *worker, goOn bool) (more bool) {
-	p.rush.count(now, len(w.tasks), Processors())
 	for _, t := range w.tasks {
 		p.engine.FinishTask(now, t)
 	}

@@ -27,7 +27,6 @@ type Driver struct {
 	timer   *time.Timer
 	armed   time.Time
 	stopped bool
-	Held    time.Duration
 }
 
 // New starts ticking m, until Stop. flush, if not nil, is called before every unlock.
@@ -73,7 +72,6 @@ func (d *Driver) Unlock() {
 			d.timer.Reset(max(due.Sub(d.now), Soonest))
 		}
 	}
-	d.Held += time.Since(d.now)
 	d.mu.Unlock()
 }
 

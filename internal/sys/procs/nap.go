@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/proto/xc"
 )
 
 // A host or a relay under a light load is woken for every chunk, credit and acknowledgement, and on a
@@ -19,12 +18,10 @@ import (
 const (
 	// A round is the most that a nap delays anything. Relays keep 25 ms of a host's chunks queued.
 	hostRound = 2 * time.Millisecond
-	// A relay's work comes in smaller pieces. A checkup's answer waits for a round, which must not pass for a queue: see mesh.NoRelayQueue.
-	relayRound = 6 * time.Millisecond
-	// With less than leastWork in a round, or in gatherTime, there is little to gather, and a lone small operation should not wait.
-	// Rounds that have begun go on down to half of that. They lower the load that they are judged by, and would otherwise end themselves.
-	leastWork  = 160 * time.Microsecond
-	gatherTime = 4 * time.Millisecond
+	// A relay's work comes in smaller pieces. Its round is still well under what makes a checkup late.
+	relayRound = 4 * time.Millisecond
+	// With less than leastWork in a round there is little to gather, and a lone small operation should not wait.
+	leastWork = 160 * time.Microsecond
 	// With more than mostWork a longer round saves nothing, and its bursts would hold the load below what gets another processor.
 	mostWork = time.Millisecond
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
@@ -54,15 +51,8 @@ func (n *napper) follow(load float64, procs int) bool {
 	if load*float64(round) > float64(mostWork) {
 		round = time.Duration(float64(mostWork) / load)
 	}
-	least := leastWork
-	if n.round.Load() > 0 && xc.A {
-		least /= 2
-	}
-	if !xc.G {
-		round = min(round, gatherTime)
-	}
 	// A processor that naps takes no work from another that has too much (journal/rounds.md).
-	if procs > 1 || load*float64(min(round, gatherTime)) < float64(least) {
+	if procs > 1 || load*float64(round) < float64(leastWork) {
 		n.round.Store(0)
 		return false
 	}

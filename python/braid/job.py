@@ -7,6 +7,7 @@ import math
 import os
 import sys
 import time
+from collections import deque
 from contextlib import suppress
 from typing import Any, Callable, Iterable, Literal, Mapping, Sequence
 
@@ -17,7 +18,7 @@ from ._arrays import Array, Bytes, Reduction, Tree, as_array, bytes_of, flatten,
 from ._connection import VERSION, Connection, Request, milliseconds
 from ._lasting import LastingConnection
 from ._settings import switch
-from ._threads import uninterrupted
+from ._threads import haste, uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
 from .step import GRACE, MARKS, Handle, Step, pieces
@@ -47,6 +48,9 @@ def join(
     ranks: Mapping[str, Sequence[int]] | None = None,
     own_ranks: Sequence[int] | None = None,
     teams: int = 1,
+    # Large sums leave a slow host for its siblings (journal/dealt-groups.md). Off because the caller must
+    # bring each shard to the rank that carries it: braid.torch does so, and turns it on.
+    dealt: bool = False,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     # The same bits on every run. Off because it is slower, 3.49 s against 2.69: turn it on to trace a divergence (journal/schedule.md).
@@ -93,6 +97,7 @@ def join(
             lists. Lists of different lengths need braid.torch.Sync, which shares out the work.
         own_ranks: For an elastic job whose sites differ, as braid.torch.Elastic joins it: the host of each of this site's ranks.
             Those whose numbers differ by a multiple of ``teams`` hold the same part of the model. See docs/agent-protocol.md.
+        dealt: With ``ranks``, and without ``rejoin``: give the job groups that move among a site's hosts. See Step.dealt_hosts().
         weights: How many times each site counts in an average, from 1 to 65,535. Default: in
             proportion to its ``ranks``, or else once.
         schedule: How sums travel between sites.
@@ -143,6 +148,7 @@ def join(
         "members": ranks,
         "own_ranks": own_ranks and list(own_ranks),
         "teams": teams,
+        "dealt": dealt,
         "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
         "weights": weights and dict(weights),
         "schedule": schedule,
@@ -222,12 +228,14 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self._groups: list[int] = reply.get("groups", [])  # of the shards that this rank carries
         self._carriers: list[int] = reply.get("carriers", [])  # with own_ranks, the site's rank that carries each shard
+        self._first_dealt: int = reply.get("first_dealt", 0)  # the number of that group, if the job has any
         self.state_wanted = self.returning = False
         self._connection = connection
         connection.timeout = lambda: self.timeout
         if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
+        self._last_spans: deque[Any] = deque()  # see Step
         self._notices: list[Request] = []  # of expect(), that may be unanswered
         self._renew_memory()
         atexit.register(self._exit)
@@ -244,6 +252,7 @@ class Job:
         if self._step is not None:
             raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
         self._step = Step(self, borrow)
+        haste.want(self, True)
         return self._step
 
     def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Tree:
@@ -405,6 +414,7 @@ class Job:
         atexit.unregister(self._exit)
         self._connection.close()
         self._renew_memory()
+        haste.want(self, False)
 
     def __enter__(self) -> Job:
         return self
@@ -485,4 +495,5 @@ class Job:
             self._results, self._committed = self._committed, self._results
         self._inputs.reset()
         self._results.reset()
+        haste.want(self, False)
         self._step = None

@@ -25,7 +25,8 @@ func (j *Job) Move(p mesh.Placement) {
 	j.placement = p
 	// A residual is one step's rounding. Kept until the group came back, it would be added to an unrelated step.
 	maps.DeleteFunc(j.residuals, func(name residualName, _ *residual) bool { return !j.Owns(name.group) })
-	j.siblings.lastWork = int(float64(j.siblings.lastWork) * p.Load(self) / was)
+	change := p.Load(self) / was
+	j.siblings.lastWork, j.forecast.bytes = int(float64(j.siblings.lastWork)*change), int(float64(j.forecast.bytes)*change)
 }
 
 // IsDealt reports whether a group may move.

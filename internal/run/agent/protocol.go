@@ -67,6 +67,10 @@ type request struct {
 	Finish    bool   `json:"finish"`
 	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
 
+	Spans     []reportedSpan `json:"spans"`      // commit
+	LateSpans []reportedSpan `json:"late_spans"` // of the rank's step before
+	came      time.Time
+
 	InMS int64 `json:"in_ms"` // expect
 
 	objectRequest
@@ -80,6 +84,7 @@ type jobSpec struct {
 	Members       map[string][]int       `json:"members"`
 	OwnRanks      []int                  `json:"own_ranks"` // the host of each of this site's ranks: see deal.go
 	Teams         int                    `json:"teams"`
+	Dealt         bool                   `json:"dealt"` // see dealt.go
 	Weights       map[string]int         `json:"weights"`
 	Schedule      string                 `json:"schedule"`
 	Reproducible  bool                   `json:"reproducible"`
@@ -123,6 +128,9 @@ type reply struct {
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
 	Gone    string         `json:"gone,omitempty"` // see whoHasGone
 	Over    bool           `json:"over,omitempty"` // see job.isOver
+
+	FirstDealt int   `json:"first_dealt,omitempty"` // see dealt.go
+	Hosts      []int `json:"hosts,omitempty"`
 
 	// Of the one packet that answers no request.
 	Restarting bool    `json:"restarting,omitempty"`
@@ -190,7 +198,7 @@ func describe(err error) *failure {
 }
 
 func decodeRequest(packet []byte) (request, error) {
-	var req request
+	req := request{came: time.Now()}
 	if err := json.Unmarshal(packet, &req); err != nil {
 		return req, fmt.Errorf("malformed request: %w", err)
 	}

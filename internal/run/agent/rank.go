@@ -50,7 +50,8 @@ type rank struct {
 	carried   []*braid.Group // that, and any others whose state it has
 	listener  *braid.Listener
 	objects   objects
-	outlasts  bool // it will listen again at the next agent; set before its port is listed
+	lastStep  *uint64 // the number of the last that it was told of
+	outlasts  bool    // it will listen again at the next agent; set before its port is listed
 }
 
 // An arrival is a request and the file that came with it.
@@ -158,6 +159,9 @@ func (r *rank) handle(req arrival) {
 		err = fmt.Errorf("%q needs a job: join one first", req.Type)
 	case req.Type == "commit":
 		r.commit(req.request)
+		return
+	case req.Type == "deal":
+		r.tellDeal(req.request)
 		return
 	case req.Type == "watch":
 		r.job.stepOf(r.localRank).watch()
@@ -296,7 +300,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if j.elastic() && spec.Ticket != nil && spec.Ticket.Sites != nil {
 		r.sites = spec.Ticket.Sites
 	}
-	return reply{Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
+	firstDealt, _ := spec.dealtGroups()
+	return reply{FirstDealt: firstDealt, Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
 		Members: j.lib.Members(), Behind: j.lib.Behind(), Groups: j.groups[index], Carriers: j.carriers}, nil
 }
 
@@ -329,6 +334,7 @@ func (r *rank) commit(req request) {
 	var answer reply
 	if decided {
 		r.job.advance(r.localRank, s)
+		r.recordSpans(s, req)
 		answer = reply{Commits: s.commits, Members: s.members, Returning: r.job.lib.Returning(),
 			StateWanted: slices.ContainsFunc(r.carried, (*braid.Group).StateWanted)}
 	}

@@ -18,6 +18,7 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import time
 import zlib
 from collections import deque
 from contextlib import contextmanager, suppress
@@ -38,6 +39,7 @@ from .._data._staging import Arrival, Ready, Streams, copy_in, extents, is_freed
 from ._launches import PROPOSALS, Launch, Stage
 from ._outcomes import Outcomes
 from ._sharing import Room, may_lead
+from ._spans import AWAIT, BUCKET, GATHER, REDUCE, span
 from ._sums import Sums
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative. A count of n is _COUNT - n.
@@ -79,6 +81,7 @@ class Attempt:
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
     launches: list[Launch] = field(default_factory=list)  # of its calls
     subjects: str = ""  # a digest of theirs, as far as they have been sent
+    dealt: Site | None = None  # once a call has needed its dealt groups
     sums: Sums = field(default_factory=Sums)  # the caller's alone
 
     def note_call(self, iteration: str) -> None:
@@ -122,6 +125,7 @@ class Launched:
     handle: Handle
     dtype: torch.dtype
     device: torch.device
+    began: float = field(default_factory=time.monotonic)
 
     def wait(self) -> torch.Tensor:
         arrival = Arrival(self.handle.shared, self.dtype, self.device)
@@ -280,9 +284,11 @@ class Pipeline:
             return  # it was taken with an earlier one
         self._guard(attempt, self._open, attempt)
         first, attempt.alone = attempt.alone, []
-        self._send_calls(attempt, [first])
-        if may_lead(_collectives_of(first)) and not self._job.elastic:
-            self._guard(attempt, self._share, attempt, first)
+        leads = may_lead(_collectives_of(first)) and not self._job.elastic
+        sent = 1 if leads and first[0].collective.foretells else len(first)  # the count need not wait with the rest
+        self._send_calls(attempt, [first[:sent]])
+        if leads:
+            self._guard(attempt, self._share, attempt, first, first[sent:])
         self._guard(attempt, self._send_end, attempt, None)
         self._receiver.submit(self._conclude, attempt)
 
@@ -291,10 +297,10 @@ class Pipeline:
             for operation in call:
                 self._guard(attempt, self._send, replace(operation, attempt=attempt))
 
-    def _share(self, attempt: Attempt, first: list[Operation]) -> None:
+    def _share(self, attempt: Attempt, first: list[Operation], unsent: list[Operation]) -> None:
         """Each count but the first goes ahead of the calls that the last has added, or it would wait for their bytes."""
         self.changes.wait(lambda: self.awaited or attempt.failing, _LINGER)
-        taken, added = [_collectives_of(first)], []
+        taken, added = [_collectives_of(first)], [unsent]
         for _ in range(_MOST_COUNTS):
             count = self._send_count(attempt, taken)
             self._send_calls(attempt, added)
@@ -370,8 +376,12 @@ class Pipeline:
             attempt.subjects = _digest(attempt.subjects + collective.subject)
         self._wait_for_inputs(operation)
         self._allow(attempt, collective.timeout)
-        intent = zlib.crc32(collective.signature.encode()) * PROPOSALS + (launch.proposal if launch else 0)
-        intents = self._agree(attempt, intent, collective.timeout)
+        self._learn_deal(attempt, collective)
+        site = self._site_for(operation)
+        checksum = zlib.crc32(collective.signature.encode(), hash(site.sending.carriers) & 0xFFFFFFFF)
+        intent = checksum * PROPOSALS + (launch.proposal if launch else 0)
+        with self._in_site(attempt, AWAIT):
+            intents = self._agree(attempt, intent, collective.timeout)
         if not intents:
             return
         if launch and len(intents) > 1:  # some rank may wait for it at another point
@@ -380,10 +390,14 @@ class Pipeline:
         launched, outputs = [], None
         try:
             with self._sender_streams.after(operation.ready):
-                prepared = (self._have_scattered(launch) if launch else None) or collective.prepare(self._site.sending)
-                transfers = zip(self._site.groups, prepared, strict=True)
+                with self._in_site(attempt, REDUCE):
+                    prepared = self._have_scattered(launch, site) if launch else None
+                    prepared = collective.prepare(site.sending) if prepared is None else prepared
+                transfers = zip(site.groups, prepared, strict=True)
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
+                    if site is not self._site and site.sending.rank == 0:
+                        self._keep_place(attempt.step, collective)
                     is_late = launch is not None and launch.after_commit
                     outputs = [output.data if is_late else self._claim(collective, output.data) for output in collective.outputs]
         except AgentError as error:
@@ -397,7 +411,27 @@ class Pipeline:
                 attempt.writers += [] if launch else [operation]  # a call that touches a Launch's outputs has waited for it
                 self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs, launch)
 
-    def _have_scattered(self, launch: Launch) -> list[Transfer] | None:
+    def _in_site(self, attempt: Attempt, stage: int) -> Any:
+        return span(attempt.step if self._site.sending.group else None, stage)
+
+    def _learn_deal(self, attempt: Attempt, collective: Collective) -> None:
+        if collective.is_dealt and self._site.has_dealt and not attempt.dealt and attempt.sending and not (attempt.failing or self._broken):
+            with _unless_failed(attempt.step):
+                attempt.dealt = self._site.dealt(attempt.step.dealt_hosts())
+            if not attempt.dealt:
+                attempt.failing = True
+
+    def _keep_place(self, step: Step, collective: Collective) -> None:
+        """An empty sum stands for a dealt one among the other calls. Otherwise a site that made one of those in its place would be waited for."""
+        nothing = torch.empty(0, dtype=collective.addends.dtype, device="cpu")
+        self._launch(step, self._site.groups[0], Transfer("all_reduce", nothing, 0, collective.addends.fields))
+
+    def _site_for(self, operation: Operation) -> Site:
+        return (operation.collective.is_dealt and operation.attempt.dealt) or self._site
+
+    def _have_scattered(self, launch: Launch, site: Site) -> list[Transfer] | None:
+        if site is not self._site:
+            launch.shares.carry_as(site.sending)
         launch.enter(Stage.AGREED)
         if not self._wait_for_caller(launch, lambda: launch.stage is Stage.SCATTERED):
             raise AgentError("the job is closed")
@@ -469,7 +503,8 @@ class Pipeline:
             arrived = self._arrivals(operation.attempt, launched, outputs is not None)
             if arrived is None:
                 return
-            _write(outputs, operation.collective.finish(self._site.receiving, arrived))
+            with self._in_site(operation.attempt, GATHER):
+                _write(outputs, operation.collective.finish(self._site_for(operation).receiving, arrived))
         operation.delivered = True
 
     def _arrivals(self, attempt: Attempt, launched: list[Launched], was_sent: bool) -> list[torch.Tensor] | None:
@@ -478,7 +513,8 @@ class Pipeline:
             return None
         arrived = None
         if was_sent:
-            with _unless_failed(attempt.step):
+            size = sum(transfer.handle.shared.size for transfer in launched)
+            with _unless_failed(attempt.step), span(attempt.step if launched else None, BUCKET, size, launched[0].began if launched else None):
                 arrived = [transfer.wait() for transfer in launched]
         attempt.receiving = False
         if _FAILED in self._site.receiving.exchange(_FAILED if arrived is None else 0):
@@ -511,7 +547,7 @@ class Pipeline:
     def _write_gathered(self, operation: Operation, outputs: list[torch.Tensor], launch: Launch) -> None:
         if launch.error:
             raise launch.error
-        with self._gatherer_streams.after(operation.ready):
+        with self._in_site(operation.attempt, GATHER), self._gatherer_streams.after(operation.ready):
             _write(outputs, launch.shares.values(operation.collective))
         launch.shares.free()
         operation.delivered = True

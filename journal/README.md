@@ -92,6 +92,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [fused-kernels.md](fused-kernels.md): a one-pass adder and codec, and why they save a host only 6%
 - [bursts.md](bursts.md): a reader carries its burst as far as it can; the endpoint's lock; huge pages
 - [cpu.md](cpu.md): processors follow the load
+- [light-loads.md](light-loads.md): a light relay pays for rounds and not messages; three limits of one host; thousands of tiny operations
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
 

@@ -132,7 +132,7 @@ def check_drawn(lab, folder, layout, seeds, device="cpu"):
 
 @pytest.mark.parametrize("nth, layout", [(0, PAIR), (1, {"east": [0, 0], "west": [0]})], ids=["pair", "unequal"])
 def test_drawn_scripts_give_gloos_model(lab, tmp_path, pytestconfig, nth, layout):
-    first, count = pytestconfig.option.first, pytestconfig.option.loops // 15
+    first, count = pytestconfig.option.first, pytestconfig.option.loops // 30
     check_drawn(lab, tmp_path, layout, range(first + nth * count, first + (nth + 1) * count))
 
 

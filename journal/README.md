@@ -49,9 +49,11 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
 - [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
+- [dealt-groups.md](dealt-groups.md): groups move from a slow host to its siblings between steps, by a deal that needs no agreement
 - [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
 - [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
+- [calendars.md](calendars.md): a step of middling size is booked by slots of time; what did not shorten a large one
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
@@ -93,6 +95,7 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [fused-kernels.md](fused-kernels.md): a one-pass adder and codec, and why they save a host only 6%
 - [bursts.md](bursts.md): a reader carries its burst as far as it can; the endpoint's lock; huge pages
 - [cpu.md](cpu.md): processors follow the load
+- [light-loads.md](light-loads.md): a light relay pays for rounds and not messages; three limits of one host; thousands of tiny operations
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
 
@@ -110,6 +113,8 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [epochs.md](epochs.md): an elastic epoch is what `attempts()` was given
 - [start-of-ddp.md](start-of-ddp.md): which differences DDP's broadcast may overwrite
 - [queued-calls.md](queued-calls.md): calls that every rank has queued share a step
+- [sharding.md](sharding.md): FSDP2 sharded across sites, all-to-alls on unequal sites, and JAX on several processes
+- [client-costs.md](client-costs.md): waiting messages, a busy thread, memory that stays, and small calls
 - [inside-a-site.md](inside-a-site.md): a tree for small calls, the site's own backend, and the cost at 512 ranks
 - [diloco.md](diloco.md): DiLoCo's rounds are an elastic job's iterations
 - [trainers.md](trainers.md): groups, stores and ranks that span launches

@@ -119,7 +119,7 @@ func (m *Meter) Probing(now time.Duration) bool {
 // Pause returns for how much longer the lane is to send no chunks. After a probe they would share its slot, and hide how fast it arrived.
 func (m *Meter) Pause(now time.Duration) time.Duration {
 	since := now - m.ProbeAt() - m.pace.Probe.LeadIn
-	if since < m.pace.Probe.Length {
+	if m.pace.Probe.Length == 0 || since < m.pace.Probe.Length {
 		return 0
 	}
 	return max(mesh.SlotTime-since, 0)

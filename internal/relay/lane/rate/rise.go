@@ -37,7 +37,7 @@ func (l *Link) noteVanishing(s sample) {
 // climbs reports whether a probe could show a rise, and do no harm. A shallow link would lose it, and other limits would slow it.
 func (l *Link) climbs() bool {
 	return l.mode == own && l.trunk.Busy && !l.shallow() && !l.spare() && l.part.allowed == 0 && l.trunk.Narrowest == 0 &&
-		l.capacity >= leastPulsing && !l.flooded()
+		l.capacity >= leastPulsing && l.limited(mostGain*l.capacity) > risenGain*l.capacity && !l.flooded()
 }
 
 func (l *Link) slumped() bool { return l.capacity < slumpShare*l.peak }

@@ -51,7 +51,21 @@ From regressions over 127 runs of 16 steps with random settings, ± 0.04 to 0.06
 The window, the yield, the detours' price and the means together gave only 0.17 without the rest. The dearer detours cost `larkspur` 0.05 s and `gusty` 0.14, and diversions gave those nothing,
 so all of them follow the plan's measure of how far links swing. It is 0 on `larkspur`. It is also 0 for the first 0.75 s of a cluster's first step, and that step took 7.75 s where later ones took 6.97.
 
-RESULTS
+## On real processes
+
+Mean sync, first step included: 5656df86 and 3427eb18 alternately, four scenarios side by side on 32 cores, in `swings`'s shape (`crowded` at scale 50), with 3 to 5 steps and gaps of 2 s. Every step was verified.
+A third pair of runs is left out. The machine's host took half of its cores, and neither commit finished `swings` in 100 s.
+
+| | Limit | Before | After |
+| --- | --- | --- | --- |
+| `swings` | 5.4 | 8.07, 7.84 | 7.38, 7.37 |
+| `blinking-link-of-six` | 2.3 | 2.50, 2.39 | 2.39, 2.46 |
+| `larkspur` | | 2.45, 2.40 | 2.41, 2.43 |
+| `policed` | | 2.55, 2.64 | 2.51, 2.50 |
+| `gusty` | | 4.26, 4.32 | 4.29, 3.88 |
+| `crowded` | | 3.87, 5.13 | 3.93, 3.89 |
+
+`larkspur` sent 1% more bytes. In the simulator `swings` changed by -0.73 ± 0.19 s, and `steady` behind a shaper, with stalls, by +0.01 ± 0.02.
 
 ## What failed
 
@@ -79,7 +93,7 @@ and a link is not probed so while a relay at its ends is known to be full.
 
 `TestStarvedMachinesKeepTheirLinksCapacity` failed on 2 seeds of 240. A stall passes for a queue, or slows a probe: one took 466 kB/s to 26. An ordinary lead would remember the peak, and probe.
 But these leads change every second, and each new one takes the table's figure for the peak, so every wrong fall stays. A lead that has itself been 0.2 s late now believes in no fall for 2 s, unless the link overflows.
-STARVED
+Then none of the 240 failed. That is too few failures before to prove much.
 
 ## What is left
 

@@ -66,6 +66,8 @@ A third pair of runs is left out. The machine's host took half of its cores, and
 | `crowded` | | 3.87, 5.13 | 3.93, 3.89 |
 
 `larkspur` sent 1% more bytes. In the simulator `swings` changed by -0.73 ± 0.19 s, and `steady` behind a shaper, with stalls, by +0.01 ± 0.02.
+`herd` changed by +0.04 ± 0.03 and `head-of-line` by +0.09 ± 0.11. Of 28 unseen metros of the corpus (seeds 3000 to 3299), 82% are within 1.6 times their least time.
+One run each on four cores of a busy machine: `relay-only-site` 2.55 s, `relay-only-site-1g` 2.54, `steady` on two sites 1.90, and `blinking-link` 3.88, where b3971682 took 3.95.
 
 ## What failed
 
@@ -81,6 +83,7 @@ A third pair of runs is left out. The machine's host took half of its cores, and
 
 - **"Keep every link pressed, and the rest follows."** Low links were already pressed nine tenths of the time. Finding rises raised the high links' belief from 0.56 to 0.72, and gained 0.2 s: more was then caught by the next fall.
 - **Probes that raised a link's peak** cost a shaped network 6%, since later probes go by the peak. Now only work raises it.
+- **A probe near the end of a step** seems to have left a shaped link believed at twice its capacity. When work ends, a link that was so probed now keeps only what a probe at rest could have shown.
 - **Repeating a probe until it had outrun any bucket** never ended, because the rests between them would have filled one.
 
 ## A first measure that is far too low

@@ -122,7 +122,8 @@ type Link struct {
 	undoUntil time.Duration
 	alone     time.Duration // for which it has met a longer queue than its uplinks are said to have
 
-	sightings int // see lookAtRest
+	climbed   bool // in this work: see rise.go
+	sightings int  // see lookAtRest
 	lookedAt  time.Duration
 	mustered  int // see Muster
 

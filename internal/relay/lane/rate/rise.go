@@ -60,6 +60,10 @@ func (l *Link) hasRoom() bool {
 
 // climbDue begins a climb or goes on with one, if it should, and reports whether there is one.
 func (l *Link) climbDue() bool {
+	if l.climbed && !l.trunk.Busy && l.mode == own { // the work has ended, and may not have tried what the last probe left behind
+		l.setCapacity(l.credible(l.capacity))
+		l.whole, l.climbed = min(l.whole, l.capacity), false
+	}
 	c, sign := &l.climb, l.hasRoom()
 	c.vanished = c.vanished && l.calm > 0 && l.empty()
 	switch {
@@ -77,6 +81,7 @@ func (l *Link) learnClimb(s *slot, rate float64, filled bool) {
 	ahead := scale(p.LeadIn+p.Length, rate/l.capacity-1)
 	*c = climb{proved: c.proved || filled || l.unused < ahead/2 || rate < proofGain*l.peak}
 	l.calm, l.unused, l.whole = 0, max(l.unused-max(ahead, 0), 0), max(l.whole, l.capacity)
+	l.climbed = true
 	if s.Timed {
 		l.reported = s.Queue
 	}

@@ -102,3 +102,8 @@ Such a host must still pass its own pinned shards, and only [dealing them](adder
 | then a relay dies; a host is hogged; a tenth of the relays die; the leads pause | 2.62; 2.74; 2.99; 3.00 | 0.6 more, for the tenth |
 
 `braid why` answered in 1.4 to 2.6 s, and named the starved host in the slow steps. Its times were within about 0.1 s of the separate meter's, but for one step: 3.70 against 4.05.
+
+## Dealt shards, calendars and rises
+
+**The question, written first.** The worst steps above wait for one starved host. Do [dealt groups](dealt-groups.md) cut that tail where processors really are stolen, or do such spells pass too soon?
+And do [calendars](calendars.md) and the probing of rises, both tuned in the simulator, gain or lose behind real shapers? A quarter of the size answers both.

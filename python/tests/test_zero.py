@@ -192,6 +192,28 @@ def fail(*unused):
     raise ZeroDivisionError
 
 
+def unusual_forward_passes():
+    with torch.inference_mode():
+        ends = [sharded()[0](batch(0)).clone()]
+
+    model, _ = sharded(reshard_after_forward=True)
+    model.path, optimizer = [2, 0, 1], torch.optim.SGD(model.parameters(), 0.1, foreach=True)
+    for module in (model.first, model.last):  # a root that stayed gathered would miss the optimizer's step
+        module.requires_grad_(False)
+    model(batch(0)).backward()
+    with mock.patch.object(model, "midway", fail), pytest.raises(ZeroDivisionError):
+        model(batch(1))
+    optimizer.step()
+    iterate(model, optimizer)
+
+    with torch.set_grad_enabled(dist.get_rank() == 0):
+        return [*ends, model(batch(2)).detach()]
+
+
+def test_a_forward_pass_may_be_for_inference_or_raise_or_have_gradients_at_one_rank(lab, tmp_path):
+    check_like_gloo(lab, tmp_path, unusual_forward_passes)
+
+
 @contextlib.contextmanager
 def other_path(model, here):
     model.path = [0, 2, 1, 3] if here else model.path

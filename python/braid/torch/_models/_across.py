@@ -18,6 +18,7 @@ import torch
 
 from ..._settings import switch
 from .._compat.autograd import after_outermost_pass, in_backward, version_of
+from .._compat.dynamo import untraced_hook
 from .._compat.fsdp import Scatter, Unit, gradient_hooks
 from .._data._calls import Calls
 from .._data._collectives import Collective
@@ -46,14 +47,14 @@ class _Gather:
     """Takes the place of one unit's all-gather.
 
     Attributes:
-        plans: By the kind of pass, the gathers that followed this one when it last began one.
+        plans: By whether the pass is backward, the gathers that followed this one when it last began one.
         model: All its model's on this group, in the order of their modules, which is the first plan.
     """
 
     def __init__(self, traffic: Traffic, unit: Unit, name: str, model: list[_Gather], default: Any) -> None:
         self.unit, self.name, self.model, self.allocate = unit, name, model, default.allocate
         model.append(self)
-        self.plans: dict[object, list[_Gather]] = {}
+        self.plans: dict[bool, list[_Gather]] = {}
         self._traffic, self._default = traffic, default
         self.has_gradients = False  # the pass has. FSDP2 turns them off before it calls this
         unit.before_gather(lambda: setattr(self, "has_gradients", torch.is_grad_enabled()))
@@ -64,7 +65,7 @@ class _Gather:
         return self._default(output_tensor, input_tensor, group, async_op)
 
     def versions(self) -> list[int]:
-        return list(map(version_of, self.unit.parameters))
+        return [version_of(each) for each in self.unit.parameters if not each.is_inference()]
 
 
 class _Early(NamedTuple):
@@ -98,7 +99,8 @@ class Traffic:
         if kind != self._kind:
             self._forget()
             guess = [each for each in gather.model[:: -1 if in_backward() else 1] if each is not gather]
-            self._kind, self._plan = kind, list(gather.plans.get(kind, guess)) if self._prefetches else []
+            # Forward passes share their plans, since only some ranks may run one under no_grad().
+            self._kind, self._plan = kind, list(gather.plans.get(in_backward(), guess)) if self._prefetches else []
         return True
 
     def gather(self, gather: _Gather, whole: Tensor, shard: Tensor) -> Work:
@@ -133,13 +135,18 @@ class Traffic:
         with self.sync.in_forward_step():
             return self._start(replace(self._calls.all_gather_single(whole, shard), spoils=True, subject=gather.name))
 
+    def begin_forward(self) -> None:
+        """An exception may have cut the last pass short, and the optimizer stepped since."""
+        if not in_backward():
+            self._forget()
+
     def _end_forward(self) -> None:
         self._forget()
         self.sync.commit_forward_step()
 
     def _forget(self, *unused: object) -> None:
         if self._seen:
-            self._seen[0].plans[self._kind] = self._seen[1:]
+            self._seen[0].plans[self._kind == "backward"] = self._seen[1:]
         self._kind, self._seen, self._plan, self._early = None, [], [], {}
 
     def scatter(self, name: str, asked: Scatter, made: dict[Tensor, Any]) -> None:
@@ -173,6 +180,8 @@ class ShardedAcrossSites(Sharded):
             if traffic:
                 unit.replace_default("all_gather", functools.partial(_Gather, traffic, unit, name, gathers[traffic]))
             unit.take_over(functools.partial(self._post_backward, unit, traffic, name))
+        for traffic in gathers:
+            root.register_forward_pre_hook(untraced_hook(lambda *unused, own=traffic: own.begin_forward()), prepend=True)
 
     def _post_backward(self, unit: Unit, traffic: Traffic | None, name: str) -> None:
         self.enter_backward(unit)

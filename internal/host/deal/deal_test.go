@@ -155,6 +155,26 @@ func TestAHostWithNoGroupLeftIsTriedAgainEverMoreRarely(t *testing.T) {
 	}
 }
 
+func TestGroupsComeHomeThoughTheirMoveHasMadeTheStepsShort(t *testing.T) {
+	const work, pace, slow = 1e6, 50e6, 1e6
+	dealer := NewDealer(siteOf(2, 2))
+	deal := dealer.Next(Deal{}, []Report{{Dealt: []float64{work}, Rate: pace}, {Dealt: []float64{work}, Rate: slow, Limited: true}}, pace)
+	steps := func(count int, work float64) (moves int) {
+		for range count {
+			if len(deal.Moves) > 0 {
+				deal = dealer.Next(deal, []Report{{Dealt: []float64{work, work}, Rate: pace}, {}}, pace)
+			}
+		}
+		return len(deal.Moves)
+	}
+	if steps(100, work/10) != 1 {
+		t.Fatal("much smaller steps say nothing of the slow host, and it has its group")
+	}
+	if steps(30, work) != 0 {
+		t.Error("it is never tried again")
+	}
+}
+
 func TestAllSitesDealsFitOneFrame(t *testing.T) {
 	for _, sites := range []int{1, 6, mesh.MaxSites} {
 		s := siteOf(300, MaxGroups)

@@ -33,6 +33,8 @@ type Dealer struct {
 	site   Site
 	hosts  []standing // by place
 	fickle float64    // how often a host that was late has not been in the next step, mostly of the last few
+
+	movedFor float64 // the work of the last step after which a group moved
 }
 
 // standing is what a dealer believes of a host.
@@ -73,7 +75,9 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 		}
 		fastest = max(fastest, r.Rate)
 	}
-	if max(work/pace, longest) < shortStep || slices.Max(t.works) == 0 {
+	// A move may itself have made the steps short, and the groups must still come home.
+	isShort := max(work/pace, longest) < shortStep && (t.moves == 0 || 2*work < d.movedFor)
+	if isShort || slices.Max(t.works) == 0 {
 		return current
 	}
 	sites := float64(d.site.Sites)
@@ -101,6 +105,7 @@ func (d *Dealer) Next(current Deal, reports []Report, pace float64) Deal {
 	if slices.Equal(before, t.places) {
 		return current
 	}
+	d.movedFor = work
 	return d.site.Of(t.places, t.works, t.pinned)
 }
 

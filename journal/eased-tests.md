@@ -319,4 +319,4 @@ A reader who had written neither change went through these.
 | --- | --- |
 | `72adeae9` | `test_aborts_change_no_bit_of_a_run` demands the same bits with aborts as without, for `stage`, `stage of a buffer`, `late decay` and `late once`. It lacked `stage beside a loader`, which is back. "A stage that holds nothing" differed only in what the undoing could see. Nothing happens now as an iterator is dropped |
 | `1d621a8b`, `d0260548` | A `break` does not give the sites one model, and no longer passes for it. `test_without_it_no_site_saves_its_own_model_unawares` and `test_nor_does_one_run_it_or_read_its_parameters` demand an error with no mark, `test_a_loop_whose_end_cannot_be_seen_is_refused_before_it_begins` has the other ways of leaving, and `test_finish_ends_a_run_as_if_it_had_been_that_long` the one model |
-| `14d734aa` | Four relays could pass or fail. They must now pass, in a test of their own. It took 58 to 62 s on two crowded cores, so its limit is one for a hang, four minutes: promise 3 gives no speed. Twelve relays remain an expected failure |
+| `14d734aa` | Four relays could pass or fail. They must now pass, in a test of their own. It took 47 to 80 s in ten runs on two crowded cores, so its limit is one for a hang, four minutes: promise 3 gives no speed. Twelve relays remain an expected failure |

@@ -7,6 +7,7 @@ import math
 import os
 import sys
 import time
+from collections import deque
 from contextlib import suppress
 from typing import Any, Callable, Iterable, Literal, Mapping, Sequence
 
@@ -17,7 +18,7 @@ from ._arrays import Array, Bytes, Reduction, Tree, as_array, bytes_of, flatten,
 from ._connection import VERSION, Connection, Request, milliseconds
 from ._lasting import LastingConnection
 from ._settings import switch
-from ._threads import uninterrupted
+from ._threads import haste, uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
 from .step import GRACE, MARKS, Handle, Step, pieces
@@ -228,6 +229,7 @@ class Job:
         if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
+        self._last_spans: deque[Any] = deque()  # see Step
         self._notices: list[Request] = []  # of expect(), that may be unanswered
         self._renew_memory()
         atexit.register(self._exit)
@@ -244,10 +246,21 @@ class Job:
         if self._step is not None:
             raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
         self._step = Step(self, borrow)
+        haste.want(self, True)
         return self._step
 
     def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Tree:
-        return self._alone(lambda step: step.all_reduce(array, op, out=out, bf16=bf16))
+        """It also takes JAX's arrays that are sharded over processes, or inside jit, and gives those back as they were sharded."""
+
+        def reduce(tree: Tree, label: str = "") -> Tree:
+            return self._alone(lambda step: step.all_reduce(tree, op, out=out, bf16=bf16), label)
+
+        if out is None and sys.modules.get("jax") and not isinstance(array, np.ndarray):
+            from . import _jax
+
+            if (total := _jax.all_reduce(array, reduce, lambda: self.timeout)) is not None:
+                return total
+        return reduce(array)
 
     def reduce_scatter(self, array: Tree, op: Reduction = "sum", *, bf16: bool = False) -> Tree:
         return self._alone(lambda step: step.reduce_scatter(array, op, bf16=bf16))
@@ -395,6 +408,7 @@ class Job:
         atexit.unregister(self._exit)
         self._connection.close()
         self._renew_memory()
+        haste.want(self, False)
 
     def __enter__(self) -> Job:
         return self
@@ -404,12 +418,14 @@ class Job:
             self._connection.close(goodbye=False)
         self.close()
 
-    def _alone(self, start: Callable[[Step], Handle]) -> Array:
+    def _alone(self, start: Callable[[Step], Handle], label: str = "") -> Array:
         """Take a step of one operation."""
         step = self.step()
         try:
             with step:
                 handle = start(step)
+                if label:
+                    step.label(label)
         except InDoubtError as doubt:
             doubt._value = handle._value
             raise
@@ -473,4 +489,5 @@ class Job:
             self._results, self._committed = self._committed, self._results
         self._inputs.reset()
         self._results.reset()
+        haste.want(self, False)
         self._step = None

@@ -21,16 +21,19 @@ const (
 
 // Config must be the same at every member.
 type Config struct {
-	Schedule      Schedule
-	Reproducible  bool
-	Codec         codec.Codec
-	ErrorFeedback bool
-	SliceSize     int // a multiple of 64, at most DefaultSliceSize
-	Groups        int // if not zero, how many the job has
+	Schedule          Schedule
+	Reproducible      bool
+	Codec             codec.Codec
+	ErrorFeedback     bool
+	SliceSize         int // a multiple of 64, at most DefaultSliceSize
+	Groups            int // if not zero, how many the job has, besides those that are dealt
+	FirstDealt, Dealt int // see moves.go
 }
 
 // Job is what one host's attempts at a job's steps share.
 type Job struct {
+	Party mesh.Party // whose share of the links it takes
+
 	host *Host
 	id   uint64
 	cfg  Config
@@ -54,7 +57,8 @@ type Job struct {
 
 	openings   map[uint32]opening // by group
 	largeUntil uint64             // the steps before this offer openings for a large one
-	mostGroups int                // that this host has had
+	forecast   forecast
+	mostGroups int // that this host has had
 
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go

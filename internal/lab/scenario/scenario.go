@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // DefaultQueueMs is a link's queue when the file gives none.
@@ -29,6 +31,8 @@ type Scenario struct {
 	Job         Job          `json:"job"`
 	Streams     []Stream     `json:"streams,omitempty"`
 	Faults      []Fault      `json:"faults,omitempty"`
+	// Shares are the cluster file's, which checks them.
+	Shares []config.Share `json:"shares,omitempty"`
 }
 
 // Site is one data centre.
@@ -121,6 +125,8 @@ type Job struct {
 	// MinSites makes the job elastic. A site that comes back first fetches StateBytes.
 	MinSites   int   `json:"min_sites,omitempty"`
 	StateBytes int64 `json:"state_bytes,omitempty"`
+	// Dealt lets the rings move among a site's hosts between steps.
+	Dealt bool `json:"dealt,omitempty"`
 	// GraceS, if not zero, is how long a step of an elastic job waits for a late site.
 	GraceS float64 `json:"grace_s,omitempty"`
 }

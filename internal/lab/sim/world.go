@@ -52,7 +52,10 @@ type config struct {
 	coarse        bool    // lanes carry whole frames: see coarse.go
 	stolen        bool    // machines lose time, or handle few packets
 	adders        bool    // leaders name them at random
+	moves         bool    // jobs have dealt groups, which move at random
 	everyKind     bool    // of operation is drawn
+
+	rules mesh.Rules // the cluster file's shares
 }
 
 // world is one run.
@@ -61,6 +64,12 @@ type world struct {
 	rand *rand.Rand
 	now  time.Duration
 	log  io.Writer // may be nil
+
+	draws    draws
+	disks    disks
+	excuses  excuses
+	operator operator
+	settling settling
 
 	events   []event // a heap
 	sequence uint64
@@ -94,6 +103,7 @@ type world struct {
 
 func newWorld(seed uint64, cfg config) *world {
 	w := &world{config: cfg, scratch: make([]byte, maxPiece), rand: rand.New(rand.NewPCG(seed, 0x627261696473696d))}
+	w.draws, w.disks, w.excuses, w.operator, w.settling = draws{w}, disks{w}, excuses{w}, operator{w}, settling{w}
 	w.buildLinks()
 	w.buildMachines()
 	return w

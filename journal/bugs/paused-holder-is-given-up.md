@@ -6,6 +6,7 @@
 - **Cause:** [A report](../custody.md) lasted 30 s, whatever was known of its host.
 - **Fix:** The 30 s now count only while the host is in reach: its relays list it and its site has a path, or anything comes from it. Such a host that says nothing has restarted or closed the job.
   They are not needed once a relay has seen it end, or it has left the cluster file. The 30 s after its return are for its first notice, which may come seconds after the route.
+  A first host that has restarted also counts a host that it has never heard, while that is out of reach. It used to do so only if the record named its site, which it does not for one that has caught up.
 - **Options.** To list each way in which a process ends, as for members, would miss a host that restarts and stays idle behind a silent first host: nobody asks it. Its relays' list covers that with no message.
   The first form read only that list, and waited for ever on the stage, which has none, for members that had closed the job and said so.
 - **Cost:** After a death that no relay saw, as in a loss of power, the job [waits for that host](caught-up-site-waits-for-a-dead-host.md) and names it. No process can tell that from a pause.

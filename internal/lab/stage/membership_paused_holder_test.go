@@ -52,6 +52,21 @@ func TestAJobOutlivesALongOutageOfASiteThatHasCaughtUp(t *testing.T) {
 	}
 }
 
+// The new b0 has never heard b1, and the record does not say that b had caught up.
+func TestAJobOutlivesAPauseOfTheOnlyHolderAmidItsFirstHostsRestart(t *testing.T) {
+	t.Parallel()
+	performLull(t, 1, func(l *lull) {
+		plug := l.b1.unplug()
+		l.restart(&l.b0)
+		time.Sleep(3 * time.Second)
+		l.restart(&l.a1)
+		l.end()
+		time.Sleep(45 * time.Second)
+		plug()
+		l.survives()
+	})
+}
+
 // b1 is dead, and no relay has seen that.
 func TestAWaitForTheOnlyHolderNamesItAndEndsWhenItIsStarted(t *testing.T) {
 	t.Parallel()

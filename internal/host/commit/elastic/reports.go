@@ -135,7 +135,7 @@ func (d *delegate) sumUpReports() siteReport {
 		case !member && d.outlasted(c.host, c.heard):
 		case c.last != nil:
 			row.words[i+1] = d.wordOf(reportIn(c.last, e.record.job, c.heard), holder, headless)
-		case !member && holder: // a delegate that has restarted may yet hear from a host that has not
+		case !member && (holder || !d.awayAt[c.host].IsZero()): // a delegate that has restarted may yet hear from a host that has not
 			row.words[i+1] = custody.Silent
 		}
 	}

@@ -15,7 +15,7 @@ from test_elastic_drawn_faults import Plan, draw, draw_unequal, one_process, run
 from braid.lab import Lab
 
 
-def test_runs_that_share_a_lab_match_one_process(lab: Lab, tmp_path_factory: pytest.TempPathFactory, pytestconfig: pytest.Config) -> None:
+def test_every_run_matches_one_process(lab: Lab, tmp_path_factory: pytest.TempPathFactory, pytestconfig: pytest.Config) -> None:
     first, count = pytestconfig.getoption("first"), pytestconfig.getoption("loops")
     plans = {seed: (draw if seed % 3 else draw_unequal)(seed) for seed in range(first, first + count)}
 

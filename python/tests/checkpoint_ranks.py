@@ -34,6 +34,7 @@ def check(folder, step, group=None):
     for key, each in state.items():
         assert torch.equal(each.to_local(), saved[key].to_local()) if key[0] == "w" else each == saved[key]
     assert not list(folder.glob(".*braid*"))
+    dist.barrier()  # the next save leaves such a file there for a moment
 
 
 def empty(folder, site):

@@ -1,5 +1,6 @@
 // Plain reports two kinds of Go statement that are easy to misread: a change of state in
 // the header of an if or a switch, and && mixed with || without brackets.
+// It also reports a type with over mostMethods, which has more than one job.
 // It checks every Go file below the folder that it is run in.
 package main
 
@@ -15,8 +16,10 @@ import (
 	"strings"
 )
 
+const mostMethods = 90
+
 func main() {
-	files, found := token.NewFileSet(), 0
+	files, found, methods := token.NewFileSet(), 0, map[string]int{}
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -35,6 +38,14 @@ func main() {
 				fmt.Printf("%v: %s\n", files.Position(node.Pos()), text)
 				found++
 			}
+			if name := receiver(node); name != "" {
+				key := filepath.Dir(path) + "." + name
+				methods[key]++
+				if methods[key] == mostMethods+1 {
+					fmt.Printf("%s has over %d methods: split it\n", key, mostMethods)
+					found++
+				}
+			}
 		}
 		return nil
 	})
@@ -44,6 +55,18 @@ func main() {
 	if found > 0 {
 		os.Exit(1)
 	}
+}
+
+// receiver returns the name of a method's type, or "" for any other node.
+func receiver(node ast.Node) string {
+	if method, ok := node.(*ast.FuncDecl); ok && method.Recv != nil {
+		for part := range ast.Preorder(method.Recv.List[0].Type) {
+			if name, ok := part.(*ast.Ident); ok {
+				return name.Name
+			}
+		}
+	}
+	return ""
 }
 
 // complaint says what is wrong with a node, if anything.

@@ -3,6 +3,7 @@ package main
 import (
 	"go/ast"
 	"go/parser"
+	"go/token"
 	"testing"
 )
 
@@ -28,6 +29,18 @@ func TestComplaints(t *testing.T) {
 		}
 		if found != wrong {
 			t.Errorf("%s: complaint is %v, want %v", statement, found, wrong)
+		}
+	}
+}
+
+func TestReceivers(t *testing.T) {
+	for function, want := range map[string]string{"func (a *T) f()": "T", "func (T) f()": "T", "func (q *Queue[E]) f()": "Queue", "func f(a T)": ""} {
+		file, err := parser.ParseFile(token.NewFileSet(), "", "package p; "+function, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := receiver(file.Decls[0]); got != want {
+			t.Errorf("%s: it is a method of %q, want %q", function, got, want)
 		}
 	}
 }

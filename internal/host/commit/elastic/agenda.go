@@ -90,7 +90,7 @@ func (d *delegate) agenda(a *assembly) (g agenda) {
 	}
 	lost := d.losses(a, len(g.enter))
 	g.leave = lost &^ d.donors(a, lost)
-	if len(g.enter) == 0 && d.mustAbdicate(a) {
+	if len(g.enter) == 0 && (reviver{d}).mustAbdicate(a) {
 		g.leave, g.fault = 0, g.fault.Or(commit.Fault{Site: a.Self, Cause: commit.TooFew, Detail: "no member can take part"})
 	}
 	if lost != a.All || len(g.enter) > 0 {

@@ -85,12 +85,12 @@ func (d *delegate) work() bool {
 	}
 	d.absentee = commit.Fault{}
 	if f := d.revival.founding; f != nil && (d.revival.failed || (f.LastViews() == nil && v.Keeper.Ended())) {
-		d.withdraw()
+		reviver{d}.withdraw()
 	}
 	if d.followHeir() {
 		return true
 	}
-	if (v.Fenced && !d.outlastsFence()) || e.failure != commit.Healthy {
+	if (v.Fenced && !(reviver{d}).outlastsFence()) || e.failure != commit.Healthy {
 		e.orphaned, d.site.orphaned, d.revival.possible = false, false, false
 		return false
 	}
@@ -109,7 +109,7 @@ func (d *delegate) work() bool {
 	hopeful, revived := false, false
 	if !seated {
 		d.watchMembers(a)
-		hopeful, revived = d.tendOrphan(a)
+		hopeful, revived = reviver{d}.tendOrphan(a)
 	}
 	if revived {
 		return true
@@ -119,7 +119,7 @@ func (d *delegate) work() bool {
 		d.hopelessAt = time.Time{}
 		return false
 	}
-	if seated && (d.abdicates(a) || d.stepsAside() || d.decide(a) || v.Stamp != d.site.Stamp || v.Sealed != d.site.Sealed) {
+	if seated && ((reviver{d}).abdicates(a) || d.stepsAside() || d.decide(a) || v.Stamp != d.site.Stamp || v.Sealed != d.site.Sealed) {
 		return true
 	}
 	d.judgeLoss(a)

@@ -37,6 +37,9 @@ type revival struct {
 	soughtAt time.Time
 }
 
+// reviver is a delegate at that work.
+type reviver struct{ *delegate }
+
 // afterRound returns what is left of that in the next round. A delegate that was replaced may wake, and abort steps
 // by itself. A founding outlives that.
 func (r *revival) afterRound(idle bool) revival {
@@ -53,7 +56,7 @@ func (r *revival) afterRound(idle bool) revival {
 func (c *Config) mayCommit(r *record) bool { return len(r.seats) >= c.MinSites }
 
 // lastWord returns NoneNoted if members that have all gone have left the job as this host knows it, and unread while that may be so.
-func (d *delegate) lastWord(a *assembly) commit.Testimony {
+func (d reviver) lastWord(a *assembly) commit.Testimony {
 	e, v := d.host, &d.host.views
 	switch {
 	case e.record.steps.Finished() || v.Keeper.Closed() || d.revival.failed:
@@ -74,14 +77,14 @@ func (e *Member) readAllNotes(others ...panel.Panel) commit.Testimony {
 }
 
 // hearsOfRevival reports whether another site is founding the next run, so that a fence is no reason to stop.
-func (d *delegate) hearsOfRevival() bool {
+func (d reviver) hearsOfRevival() bool {
 	return d.hearsOfOrphanage((*notice).revives)
 }
 
 func (n *notice) revives() bool { return n.word.Run != panel.RunID{} }
 
 // hearsOfOrphanage reports whether another site has lately found the job orphaned, in a notice that matches.
-func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
+func (d reviver) hearsOfOrphanage(match func(*notice) bool) bool {
 	p := d.host.post
 	return slices.ContainsFunc(p.remotes, func(c *contact) bool {
 		return d.saysOrphaned(c.last) && p.now.Sub(c.lastAt) < keepTime && match(c.last)
@@ -89,14 +92,14 @@ func (d *delegate) hearsOfOrphanage(match func(*notice) bool) bool {
 }
 
 // saysOrphaned reports whether a notice says so of this round. An heir's word also holds for the rounds that its founding outlives.
-func (d *delegate) saysOrphaned(n *notice) bool {
+func (d reviver) saysOrphaned(n *notice) bool {
 	own := &d.host.record
 	return n != nil && n.orphaned && !n.leaving && n.failure == commit.Healthy && n.record.job == own.job &&
 		(n.record.round == own.round || (n.revives() && n.record.round < own.round && n.record.idlesTo(own)))
 }
 
 // tendOrphan does the work of a delegate without a seat. It reports whether the job may yet be revived, and whether it just has been.
-func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
+func (d reviver) tendOrphan(a *assembly) (hopeful, revived bool) {
 	e, found := d.host, commit.Unread
 	told := d.hearsOfOrphanage(func(*notice) bool { return true })
 	survives := a.gone == a.All && d.verdict(a).Survives()
@@ -134,14 +137,14 @@ func (d *delegate) tendOrphan(a *assembly) (hopeful, revived bool) {
 }
 
 // withdraw drops this delegate's founding. A rival may end its claim, so a later one needs another id.
-func (d *delegate) withdraw() {
+func (d reviver) withdraw() {
 	r := &d.revival
 	r.attempt = max(r.attempt, r.founding.Word().Attempt) + 1
 	r.founding, r.first, r.fencing, r.readyAt, d.site.word = nil, nil, false, time.Time{}, naming.Word{}
 }
 
 // reviewDoubts finds whether the job needs the hosts of this site that are in doubt, and whether they may be excluded.
-func (d *delegate) reviewDoubts(a *assembly) {
+func (d reviver) reviewDoubts(a *assembly) {
 	r := &d.revival
 	if a.gone != a.All {
 		return
@@ -156,12 +159,12 @@ func (d *delegate) reviewDoubts(a *assembly) {
 	d.site.abdicated = r.abdicated
 }
 
-func (d *delegate) isLevel(n *news) bool {
+func (d reviver) isLevel(n *news) bool {
 	return n.offer.id != 0 && n.offer.mends.seat == 0 && n.standing.ready && n.standing.holds == d.host.Commits()+1
 }
 
 // isHeir reports whether this site, which is level, is the one to found the next run. Two that tried at once might end each other's.
-func (d *delegate) isHeir() bool {
+func (d reviver) isHeir() bool {
 	p := d.host.post
 	goesFirst := func(c *contact) bool {
 		return p.hears(c) && c.latest.orphaned && d.isLevel(&c.latest.news) && c.host.Site < p.cfg.Self.Site
@@ -175,7 +178,7 @@ func (d *delegate) isHeir() bool {
 }
 
 // revive works towards that run, and reports whether it has begun.
-func (d *delegate) revive(a *assembly) bool {
+func (d reviver) revive(a *assembly) bool {
 	e, r := d.host, &d.revival
 	f, last, leapt := commit.Fault{Site: a.gone.Sites()[0], Cause: commit.TooFew, Detail: "every member has lost its first host"}, e.record, r.leaps
 	if leapt {
@@ -208,7 +211,7 @@ func (d *delegate) revive(a *assembly) bool {
 }
 
 // endDoubts fences the run, so that the hosts that have voted can be excluded.
-func (d *delegate) endDoubts() {
+func (d reviver) endDoubts() {
 	e, r := d.host, &d.revival
 	if !r.fencing {
 		r.fencing = true
@@ -223,7 +226,7 @@ func (d *delegate) endDoubts() {
 	}
 }
 
-func (d *delegate) beginFounding(firsts []mesh.Host) {
+func (d reviver) beginFounding(firsts []mesh.Host) {
 	e := d.host
 	e.cfg.RenewAskers() // or it would take the answers to an earlier founding for its own
 	d.revival.founding = naming.NewFounding(e.cfg.Naming(commit.AsFounder), firsts, func(h mesh.Host) bool {
@@ -242,7 +245,7 @@ func (d *delegate) beginFounding(firsts []mesh.Host) {
 
 // hasStoppedRun reports whether that founding has fenced the old run, with no commit that this host does not know of.
 // One that a rival has fenced is withdrawn, and may be tried again.
-func (d *delegate) hasStoppedRun() bool {
+func (d reviver) hasStoppedRun() bool {
 	r, f := &d.revival, d.revival.founding
 	d.awaited, r.failed = d.host.cfg.FaultOf(f.Wait()), f.Forfeit()
 	if f.Replaced() {
@@ -255,14 +258,14 @@ func (d *delegate) hasStoppedRun() bool {
 }
 
 // outlastsFence reports whether a fence is no reason for this delegate to stop: the job is being revived, or still can be.
-func (d *delegate) outlastsFence() bool {
+func (d reviver) outlastsFence() bool {
 	e, r, a := d.host, &d.revival, d.assembly()
 	open := r.founding != nil || (a.gone == a.All && !e.views.Keeper.Ended())
 	return e.standing.seat == 0 && ((open && !r.failed) || d.hearsOfRevival())
 }
 
 // leftAsKnown reports whether some views that relays have are known to have decided nothing that a revival would undo. If one may have, that fails.
-func (d *delegate) leftAsKnown(views []naming.LastView) bool {
+func (d reviver) leftAsKnown(views []naming.LastView) bool {
 	for _, v := range views {
 		if said := d.beyondRecord(v); said != commit.NoneNoted {
 			d.revival.failed = said != commit.Unread
@@ -273,7 +276,7 @@ func (d *delegate) leftAsKnown(views []naming.LastView) bool {
 }
 
 // beyondRecord returns what can be told of a view's commits, beyond those in this host's record.
-func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
+func (d reviver) beyondRecord(v naming.LastView) commit.Testimony {
 	e := d.host
 	r, err := wire.DecodeStored[record](v.State)
 	seat, _ := r.seatOf(e.cfg.Self.Site)
@@ -299,13 +302,13 @@ func (d *delegate) beyondRecord(v naming.LastView) commit.Testimony {
 }
 
 // mustAbdicate reports whether no member can go on or be mended, though the job could be revived. A view without them would end it.
-func (d *delegate) mustAbdicate(a *assembly) bool {
+func (d reviver) mustAbdicate(a *assembly) bool {
 	return a.resigned() == a.All && d.remedy(a) == reviveJob
 }
 
 // abdicates then gives up this delegate's seat. One that has voted first ends the step, with the seats as they are: see agenda.
 // One that has proposed a view first learns which was chosen, since an heir cannot always tell that nothing has committed there.
-func (d *delegate) abdicates(a *assembly) bool {
+func (d reviver) abdicates(a *assembly) bool {
 	e := d.host
 	if e.inDoubt(d.voted) || d.revival.proposed || !d.mustAbdicate(a) {
 		return false

@@ -107,3 +107,23 @@ Such a host must still pass its own pinned shards, and only [dealing them](dealt
 
 **The question, written first.** The worst steps above wait for one starved host. Do [dealt groups](dealt-groups.md) cut that tail where processors really are stolen, or do such spells pass too soon?
 And do [calendars](calendars.md) and the probing of rises, both tuned in the simulator, gain or lose behind real shapers? A quarter of the size answers both.
+
+126 new machines as before, none swapped. The code was 4ea1938e merged with 3427eb18 and ee767454, so it had diversions, and also a trial of one goroutine for a busy host's turns that was then removed.
+Each run had six steps of 750 MB and then eight of 50 MB, and the three kinds took turns. Every step was right at every host. `braid why` gives the links' least as 1.59 s.
+
+| Mean sync of each run, s | 750 MB | Worst step | Half held; 90%; the last | 50 MB |
+| --- | --- | --- | --- | --- |
+| bfd7c2bb | 2.75, 2.46, 2.67 | 4.02 | 2.03; 2.18; 2.42 | 0.64, 0.65, 0.68 |
+| pinned | **2.43, 2.38, 2.41** | 2.70 | 2.05; 2.16; 2.22 | 0.62, 0.61, 0.67 |
+| dealt | 2.44, 2.42, 2.45 | 2.63 | 2.06; 2.15; 2.24 | 0.64, 0.66, 0.59 |
+
+That is 0.92 of bfd7c2bb's time, all of it in the tail, and 1.5 times the least. **The first question was not answered:** these machines lost only 3 to 5% of their time, and no group ever moved.
+bfd7c2bb's worst step waited for a host that lost 65%, so part of the gain may be luck. Calendars show no gain here beyond the noise.
+
+| Up to the 90%, in the second pinned run, by `braid why` | Braid computes | Others, with the tunnels | Stolen | Disk | Idle | Chunks waited for links |
+| --- | --- | --- | --- | --- | --- | --- |
+| hosts | 17% | 34% | 3% | 0 | 46% | 73% |
+| relays | 11% | 46% | 5% | 0 | 38% | 85% |
+
+The bulk is 0.46 s over the least, the tail 0.17, and the commit 0.19. So the bulk is what is left, and [its account](calendars.md) is the place to begin.
+`braid why` answered within 1.1 s, and its mean sync was within 0.02 s of the separate meter's. It blamed a machine's network in two of that run's six steps, though they were no slower than usual for their place.

@@ -1,7 +1,7 @@
 # Light relays, one fast host, and a starved site
 
 **Only one change was kept:** thousands of tiny operations now go by trees. Light relays, one host's rate and `full-relays-wide` are as they were, and all miss their limits.
-This says where their time goes, what gained nothing, and two designs that are built and still unproved.
+This says where their time goes, what gained nothing, and two designs that gained a little and were not kept.
 
 Trials are behind letters in the variable `XC`, in the commits named. `bench/trial.py` there ran them.
 
@@ -36,7 +36,15 @@ Three labs ran at once on 32 idle cores, and one of them had no trial. Figures a
 
 **We guessed that the cost was in the count of messages, as [others had](bursts.md#what-gained-nothing). It is in the count of rounds.** Each runs a dozen paths of code on cold caches, whether a path has one message or three.
 Rounds of 8 ms were not kept, by reasoning and not by a measurement: a checkup's answer waits for a round, and from 8 ms `mesh.NoRelayQueue` takes that for a queue.
-**Unproved:** 01d7e9bf has rounds of 6 ms with trial a, as `XC=ag`. They may lengthen `chatter`, whose probes make relays nap.
+
+**Rounds of 6 ms, with trial a, save 7% and lengthen `chatter` by 5%, so they were not kept** (01d7e9bf, with `XC=ag`). We take its probes to be what makes relays nap there.
+Long rounds only while chunks are queued for a lane might keep the gain without that price; that was not tried. Three runs, side by side on 32 idle cores:
+
+| | bfd7c2bb | 01d7e9bf | With those rounds |
+| --- | --- | --- | --- |
+| half-wide: relays' CPU-s/GB | 14.82, 14.73, 14.46 | 15.30, 15.28, 14.43 | 14.45, 14.21, 13.31 |
+| its sync, s | 2.44, 2.38, 2.40 | 2.47, 2.43, 2.49 | 2.42, 2.45, 2.47 |
+| `chatter`, the median step, two labs at once | | 0.28, 0.28, 0.28 | 0.29, 0.30, 0.29 |
 
 **Fewer, busier relays** cannot be had within this shape. `--lane-mbps 25` asks the widest trunk for all sixteen relays, so laying trunks on the same relays leaves none at rest.
 With `--lane-mbps 100` the whole wide shape cost 0.89, in one run on an overloaded machine. Overriding what the file says would only redefine the benchmark, so it was not built.
@@ -62,8 +70,15 @@ The lock has 14% of a host's work, in no function over 4% of that. A chunk holds
 | and k: workers always take up to 16 tasks | 11.4 |
 | and n: nobody spins for the lock | 11.6 |
 
-**Unproved: a desk** (01d7e9bf, with `XC=sk`). Above about 7 Gbit/s one goroutine takes all the turns of the lock, so that the state stays in one core's cache, and readers go on reading meanwhile.
-Its tests pass under the race detector. Its only timed runs were on a machine that lost a fifth to a third of its processors, and show nothing.
+**A desk** (01d7e9bf, with `XC=sk`). Above about 7 Gbit/s one goroutine takes all the turns of the lock, so that the state stays in one core's cache, and readers go on reading meanwhile. It has trial k too.
+
+| Gbit/s each way, alternately on 32 idle cores | Without | With |
+| --- | --- | --- |
+| `GOMAXPROCS=16` | 11.9, 12.4, 12.2 | 13.3, 12.8, 13.2 |
+| by default | 13.0, **7.3**, 12.1 | 9.8, 12.8, 11.8 |
+
+It was not kept: by default its gain is lost in the link's believed capacity, which was 8 for most of the slow run's last step. The lock was held no less, so **caches changing hands are not why it is slower on many cores,** or not only.
+A host spends a core on each 2.2 Gbit/s each way. At 25, both ends and their relays would need over 40. Mend the believed capacity first, and then take work out of the lock, or cut the count of chunks.
 
 ## Thousands of operations on few cores
 

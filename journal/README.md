@@ -48,9 +48,11 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
 - [host-capacity.md](host-capacity.md): each host measures what it can carry, and trees are fitted to that
+- [dealt-groups.md](dealt-groups.md): groups move from a slow host to its siblings between steps, by a deal that needs no agreement
 - [adders.md](adders.md): a sibling with no step of its own adds and forwards for a slow or busy host
 - [full-cards.md](full-cards.md): why a full host's card was idle on real processes, and what keeps it busy
 - [the-tail.md](the-tail.md): where a step's time above the floor goes, and what shortened it
+- [calendars.md](calendars.md): a step of middling size is booked by slots of time; what did not shorten a large one
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [objects.md](objects.md): copies and versions, whose pieces every receiver passes on
@@ -164,4 +166,5 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [check-of-growth.md](check-of-growth.md): an independent attempt to break the adder, refitted trees, copies and the anchor
 - [last-check.md](last-check.md): the promises once more, with copies and versions
 - [check-of-custody.md](check-of-custody.md): an independent attempt to break the table of reports, heirs and `KeepPlace`
+- [check-of-elastic-runs.md](check-of-elastic-runs.md): drawn faults against one process, and what losing several of twenty sites costs
 - [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit

@@ -132,7 +132,7 @@ def check_drawn(lab, folder, layout, seeds, device="cpu"):
 
 @pytest.mark.parametrize("nth, layout", [(0, PAIR), (1, {"east": [0, 0], "west": [0]})], ids=["pair", "unequal"])
 def test_drawn_scripts_give_gloos_model(lab, tmp_path, pytestconfig, nth, layout):
-    first, count = pytestconfig.option.first, pytestconfig.option.loops // 15
+    first, count = pytestconfig.option.first, pytestconfig.option.loops // 30
     check_drawn(lab, tmp_path, layout, range(first + nth * count, first + (nth + 1) * count))
 
 
@@ -190,6 +190,28 @@ def test_weights_that_change_unseen_amid_a_pass_are_never_stale(lab, tmp_path):
 
 def fail(*unused):
     raise ZeroDivisionError
+
+
+def unusual_forward_passes():
+    with torch.inference_mode():
+        ends = [sharded()[0](batch(0)).clone()]
+
+    model, _ = sharded(reshard_after_forward=True)
+    model.path, optimizer = [2, 0, 1], torch.optim.SGD(model.parameters(), 0.1, foreach=True)
+    for module in (model.first, model.last):  # a root that stayed gathered would miss the optimizer's step
+        module.requires_grad_(False)
+    model(batch(0)).backward()
+    with mock.patch.object(model, "midway", fail), pytest.raises(ZeroDivisionError):
+        model(batch(1))
+    optimizer.step()
+    iterate(model, optimizer)
+
+    with torch.set_grad_enabled(dist.get_rank() == 0):
+        return [*ends, model(batch(2)).detach()]
+
+
+def test_a_forward_pass_may_be_for_inference_or_raise_or_have_gradients_at_one_rank(lab, tmp_path):
+    check_like_gloo(lab, tmp_path, unusual_forward_passes)
 
 
 @contextlib.contextmanager

@@ -167,3 +167,4 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [last-check.md](last-check.md): the promises once more, with copies and versions
 - [check-of-custody.md](check-of-custody.md): an independent attempt to break the table of reports, heirs and `KeepPlace`
 - [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit
+- [check-of-dealing-and-sharding.md](check-of-dealing-and-sharding.md): an independent attempt to break dealt sums, FSDP2 across sites and the client's shortcuts

@@ -122,6 +122,9 @@ func (l *Link) considerProbe() {
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
+	case l.climbDue():
+		p.Probe, p.again = l.shortProbe(l.climb.rate), false
+		p.budget.bytes -= max(p.Rate-max(proofGain*l.peak, l.capacity), 0) * (p.LeadIn + p.Length).Seconds()
 	case p.again || l.probeDue():
 		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
@@ -151,10 +154,15 @@ func (l *Link) firstProbe() mesh.Probe {
 
 func (l *Link) laterProbe() mesh.Probe {
 	// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
-	rate := min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity)
+	next := l.shortProbe(min(max(l.best()*3/2, mostGain*l.capacity), 3*mostGain*l.capacity))
+	next.Slot = int64(l.trunk.Turn)
+	return next
+}
+
+func (l *Link) shortProbe(rate float64) mesh.Probe {
 	rate = l.limited(max(rate, leastProbe/mesh.SlotTime.Seconds()))
 	length := min(max(probeLength+3*l.jitter, seconds(leastProbe/rate)), mesh.SlotTime)
-	return mesh.Probe{Slot: int64(l.trunk.Turn), LeadIn: probeLeadIn, Length: length, Rate: rate}
+	return mesh.Probe{LeadIn: probeLeadIn, Length: length, Rate: rate}
 }
 
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
@@ -198,6 +206,10 @@ func (l *Link) learnProbe(s *slot) {
 		p.joint.sent = min(s.Sent/p.Length.Seconds()*l.yield, p.joint.offered)
 		p.joint.arrived, p.joint.slowed = rate*l.yield, filled || s.Lost > s.Sent/2
 		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
+		return
+	}
+	if l.climb.rate > 0 && l.mode == own {
+		l.learnClimb(s, rate, filled)
 		return
 	}
 	switch {
@@ -260,11 +272,19 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	sending := max(mesh.SlotTime-s.Early, p.Length) + leadIn.Early // the timed lane may have lost its last packets
 	growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
 	// What the lead-in sent after its timed packet is in that growth too.
-	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent
+	behind := min(leadIn.Early.Seconds()/min(p.LeadIn, mesh.SlotTime).Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * l.leadInSent(leadIn)
 	rate = (l.loss.passed(s.Sent, s.Lost) + behind) / (sending + max(growth, 0)).Seconds()
 	// If a new link's bucket ran out only after the lead-in, part of that rate was tokens.
 	primed := l.mode != starting || leadIn.Queue > noQueue || l.loss.excessive(leadIn.Sent, leadIn.Lost)
 	return rate, primed && rate*sending.Seconds() < slowedShare*(s.Sent+behind)
+}
+
+// leadInSent returns the bytes of a probe's lead-in. In the midst of work, its slot has others before them.
+func (l *Link) leadInSent(leadIn *slot) float64 {
+	if !l.trunk.Busy {
+		return leadIn.Sent
+	}
+	return min(leadIn.Sent, l.probe.Rate*l.probe.LeadIn.Seconds())
 }
 
 // measureLongProbe goes by the probe's second half. Most of it may be lost, and one slot's survivors are then too few.

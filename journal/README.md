@@ -167,4 +167,5 @@ The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes aft
 - [last-check.md](last-check.md): the promises once more, with copies and versions
 - [check-of-custody.md](check-of-custody.md): an independent attempt to break the table of reports, heirs and `KeepPlace`
 - [check-of-elastic-runs.md](check-of-elastic-runs.md): drawn faults against one process, and what losing several of twenty sites costs
+- [midway-check.md](midway-check.md): the promises with dealt groups, changing weights, calendars and diversions
 - [check-of-adders.md](check-of-adders.md): an independent attempt to break adders, batches, the tally, bursts and credit

@@ -64,6 +64,7 @@ type Attempt struct {
 	firstSent    time.Time // a chunk
 	tried        bool      // see keepsUp
 	told         telling
+	diversions   diversions
 	asking       asking
 	handing      handing
 	strain       strain
@@ -140,6 +141,7 @@ func (a *Attempt) Advance(now time.Time) {
 	}
 	a.now = now
 	a.followCapacity(now)
+	a.divert(now)
 	a.askSiblings(now)
 	a.assign(now)
 	a.foresee(now)
@@ -184,6 +186,7 @@ func (a *Attempt) Stop() {
 	}
 	a.waiting, a.unreviewed, a.earlyReviews, a.handing = nil, nil, nil, handing{}
 	a.lease.End()
+	a.diversions = diversions{}
 	a.job.host.tasks.dropEnded()
 	if a.draft != nil {
 		a.draft.Shelve()

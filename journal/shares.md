@@ -77,3 +77,8 @@ The job on all sites is still a fifth slower than with no detours, and the pair 
 
 A first form planned a job on just the share of its rival's links that brought it to its part. The thin pair then took 3.75 s, and the other job 2.67: a lower
 planned rate is a shorter window, and a link is divided by windows. A toll at the rival's dual prices was not built, since those are degenerate on like links, and a linear program answers a toll with all or nothing.
+
+## Fetches keep an eighth
+
+[The midway check](midway-check.md) found by reading that `Fetch` and a returning site's state are in the plain party, whose fixed weight left them 1.4% of a lane beside ten jobs. bfd7c2bb gave them an eighth.
+Relays now raise that party's weight to a seventh of all the others'. Giving them the job's own badge was not tried: they would queue with its chunks, and slow the members.

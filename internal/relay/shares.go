@@ -78,13 +78,19 @@ func (s *shares) admit(now time.Time, badge mesh.Badge, capacity float64) *party
 }
 
 func (s *shares) weigh() {
-	least := 1.0
+	least, named := 1.0, 0
 	for _, p := range s.parties {
 		least = max(least, float64(p.badge.Weight)/mostFavour)
+		if p.badge.Party != 0 {
+			named += int(p.badge.Weight)
+		}
 	}
 	s.weight = 0
 	for _, p := range s.parties {
 		p.weight = max(float64(p.badge.Weight), least)
+		if p.badge.Party == 0 { // jobs' own fetches are in it, so it keeps its part beside any number of them
+			p.weight = max(p.weight, float64(named/int(mesh.JobWeight/mesh.PlainWeight)))
+		}
 		s.weight += p.weight
 	}
 }

@@ -19,6 +19,7 @@ const (
 	// JobWeight is that of a job that the cluster file does not name.
 	JobWeight Weight = 100
 	// PlainWeight is that of all the streams and objects together that it does not name: an eighth of a link beside one job.
+	// Relays raise it to keep that part beside more.
 	PlainWeight = JobWeight / 7
 )
 

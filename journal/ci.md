@@ -49,3 +49,7 @@ The whole run on 3e92274a took 19 minutes, and failed in two tests of `e2e/lab`.
 - `TestASickRelayIsNamed`, with 5% loss, called a healthy host slow. The lossy relay's own connection to that host was choked, and its checkups looked clear. A relay that loses packets to several peers now accuses no host. The test is unchanged. It passed 15 times of 15 on a crowded machine, where the old code failed once in at most 20 runs, which is little proof.
 - `TestASmallMTUThatTheKernelKnowsOfIsNoBlackHole` found TCP four times as fast as UDP. By its log, UDP's capacity had collapsed with the MTU, and the trial ended before the lanes were called down. A trial or a choice is now dropped once TCP has delivered for half a second with UDP down. The test is unchanged.
 - A test of DiLoCo said that a rank hung. I first looked for a deadlock at its exit, and was wrong: the durations showed that the test took 122 s even when it passed. A loss is said after the job's patience, which the test had set to its own limit for a hang. It now sets 20 s.
+
+A later run found a fourth: in `checkpoint_ranks.py` one rank looked for leftover files while its neighbour was marking the folder for the next save. A barrier now follows the look.
+
+With dealt groups, weights, calendars and diversions, the whole took 25 minutes on 10bcf284, beside other work, and 532 minutes of CPU, which is 16.6 on 32 cores. The simulator's two suites end last: most of their tests run in turn.

@@ -58,3 +58,15 @@ The last four say nothing but for the third run. [Full cards](full-cards.md) and
 `full-relays-wide` is slower than the 3.1 to 3.2 above, even in the quiet run; that is not traced. The worst step of `eight` is still 6 s.
 
 3e92274a was then timed on a quiet machine: [its figures](../docs/performance.md#beside-the-least-time). `larkspur` took 2.41, 2.34 and 2.36 against 2.41, 2.38 and 2.36, which is no gain. The first step of `full-hosts` took 5.0 to 7.0 s, and later ones 4.7 to 5.3.
+
+## After dealt groups, calendars, weights and diversions
+
+74bc537d was timed alternately with bfd7c2bb on a quiet machine: [its figures](../docs/performance.md#beside-the-least-time). The worst steps of `eight` took 4.3 to 4.6 s, against 5.7 and a limit of 4.0.
+
+| Misses its limit | What stands in the way |
+| --- | --- |
+| `larkspur`, 2.3 s for 2.2 | In the simulator: data 1.61, overheads 0.14, the commit 0.16, and idle links 0.44, half of it from their swings. [Calendars at a large step's ends lost.](calendars.md) |
+| `sixteen`, 4.3 s for 3.7 | **It is 5% slower than bfd7c2bb,** and that is not traced. The simulator gives 4.04 ± 0.03 on b3971682 and 4.08 ± 0.04 now, so the cause is likely older. Half of the hosts hold their results only at 3.7 s |
+| `swings`, 7.3 s for 5.4 | [News of a change takes a round trip.](diversions.md) Told the truth 0.2 s late, the simulator takes 5.9 |
+| `noisy-tenth`, 2.8 to 3.4 s for 2.5 | Another host is slow in each step, so [dealing gains nothing](dealt-groups.md) |
+| `eight`, 3.5 s for 3.3 | Likewise |

@@ -117,3 +117,4 @@ The test now gives a GPU a dense gradient.
 
 With that, on b3971682, all three forms of the test lost their job: "only some ranks have cleared their gradients". That was Braid's fault. It looked at the gradients in FSDP2's first hook, and a penalty may have added to them by then.
 With offloading the penalty runs on the CPU's thread, so ranks differed by a race. A test on CPUs now gives ranks different orders, and failed in the same way. Braid now also looks as `backward()` begins.
+That fix has not run on a GPU. In the run that found it, a fourth case failed whose name was lost, and a second run, cut short, passed the 13 others that ended.

@@ -48,10 +48,11 @@ and asks about the slowest of the next three steps. A relay or link is drawn fro
 | with steady loss, and a host's inbound lag | 1 to 200, tuned on | 175 | 165 | 0 | 0 of 25 |
 | a bypassed relay is set aside | 5000 to 5231, new | 203 | 190 | 2 | 1 of 29 |
 | stalls by the timers that were due; a silent host before links | 9000 to 9231, new | 203 | 186 | 0 | 0 of 29 |
+| with weights, calendars and diversions | 30000 to 30231, new | 203 | 190 | 0 | 0 of 29 |
 
 Braid gets round many causes, and the step then takes as long as usual. Such a cause is listed, and not blamed. Counting those where the step was under a fifth slower and
-the cause led that list, the last two rows are 197 and 202 of 203; I began to count them after the third row. Of the runs that were a fifth slower, 140 of 144 and 149 of 150 were blamed.
-The one miss was a host too starved to answer, and the verdict was "cannot tell".
+the cause led that list, the last three rows are 197, 202 and 201 of 203; I began to count them after the third row. Of the runs that were a fifth slower, 140 of 144, 149 of 150 and 151 of 153 were blamed.
+The last two misses were lossy links. The one before was a host too starved to answer, and the verdict was "cannot tell".
 
 | Wrong guess | What showed it | What is there now |
 | --- | --- | --- |

@@ -52,6 +52,9 @@ func (r *Recorder) Clock(t time.Time) time.Duration {
 // Tick is called as the node ticks, with the time at which that was due. If a reading is due too,
 // it calls read to fill in one that is empty, and to report whether the node has work.
 func (r *Recorder) Tick(now, due time.Time, read func(*Reading) (busy bool)) {
+	if r != nil {
+		return
+	}
 	r.stalled += max(min(now.Sub(due), now.Sub(r.ticked))-timerSlack, 0).Seconds()
 	r.ticks++
 	r.ticked = now

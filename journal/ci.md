@@ -53,3 +53,4 @@ The whole run on 3e92274a took 19 minutes, and failed in two tests of `e2e/lab`.
 A later run found a fourth: in `checkpoint_ranks.py` one rank looked for leftover files while its neighbour was marking the folder for the next save. A barrier now follows the look.
 
 With dealt groups, weights, calendars and diversions, the whole took 25 minutes on 10bcf284, beside other work, and 532 minutes of CPU, which is 16.6 on 32 cores. The simulator's two suites end last: most of their tests run in turn.
+Alone, on 9ce1b185, it passed in 20.8 minutes.

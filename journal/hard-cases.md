@@ -70,3 +70,5 @@ The last four say nothing but for the third run. [Full cards](full-cards.md) and
 | `swings`, 7.3 s for 5.4 | [News of a change takes a round trip.](diversions.md) Told the truth 0.2 s late, the simulator takes 5.9 |
 | `noisy-tenth`, 2.8 to 3.4 s for 2.5 | Another host is slow in each step, so [dealing gains nothing](dealt-groups.md) |
 | `eight`, 3.5 s for 3.3 | Likewise |
+
+A run of `relay-only-site-1g` on 9ce1b185 is left out. bfd7c2bb took 2.39 s in it too, and not 9, most likely because its flags gave the third site hosts and so made that a member.

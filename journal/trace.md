@@ -26,7 +26,8 @@ The simulator's hash of every frame and time was the same with and without the r
 | both, in 25 s of profile in the lab | 40 ms at a relay and 20 ms at a host: 0.16% and 0.08% of a core. Those nodes used only 8% and 6% of one, so that is 2.0% and 1.4% of their own time, from four and two samples |
 | a relay's counters with 32 sites and 256 siblings, all in use | under 4 MB, by a test |
 
-Its effect on sync time was not measured on real processes.
+On real processes, wide `larkspur` took 2.37, 2.34 and 2.37 s with the readings (9ce1b185), and 2.31, 2.37 and 2.32 without (051d2c47), in turns. Nodes used 255, 272 and 246 s of CPU with them, and 273, 256 and 249 without.
+So neither cost shows beyond the noise. Two more pairs are void, since the machine's host took a third of its cores or more: they took 3.77 and 3.94 s with, and 3.00 and 3.87 without.
 
 ## Gathering
 
